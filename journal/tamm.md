@@ -15,7 +15,7 @@ We read ComEx's `src-armci` and `src-mpi-pr` beside ours, and compared their sym
 | A rank sends itself a long message, and then receives it | It hung | The same as ComEx |
 | `ARMCI_Init_args` starts MPI | It ended the job | The same as ComEx |
 | `armci_group_comm`, `ARMCI_GroupFence`, `armci_msg_init`, `armci_msg_finalize` | Missing | There |
-| Barriers, broadcasts and reductions that name no group are among the default group | Among the world | Unchanged. Global Arrays calls them when it means the world, and has other calls for groups |
+| Barriers, broadcasts and reductions that name no group are among the default group | Among the world | Left so at first, on a wrong guess. [Now as Global Arrays means each](calls-without-a-group.md) |
 | `ARMCI_Memget` and its kin, and other old calls, of which several only abort in ComEx | Missing | Missing. Global Arrays links without them |
 
 ## Global Arrays by CMake

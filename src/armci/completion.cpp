@@ -12,6 +12,7 @@ namespace ferry::armci {
 namespace {
 
 InFlight in_flight;
+thread_local bool has_called_all_fence = false;
 
 Batch batch_of(const armci_hdl_t* handle) { return handle ? std::bit_cast<Batch>(*handle) : Batch{}; }
 
@@ -34,10 +35,18 @@ void fence_all() {
 }
 
 // Everything is fenced even for a group, because Global Arrays writes to outsiders and then syncs only the members.
-void barrier(const ARMCI_Group& group) {
+void begin_collective(Collective collective, std::initializer_list<int> arguments) {
   fence_all();
+  set_purpose(collective, arguments);
+  has_called_all_fence = false;
+}
+
+void barrier(const ARMCI_Group& group, Collective collective) {
+  begin_collective(collective);
   meet(group);
 }
+
+bool follows_all_fence() { return has_called_all_fence; }
 
 }  // namespace ferry::armci
 
@@ -81,6 +90,7 @@ void ARMCI_Fence(int rank) {
 void ARMCI_AllFence() {
   keep_mpi_moving();
   fence_all();
+  has_called_all_fence = true;
 }
 
 void ARMCI_GroupFence(ARMCI_Group* group) {

@@ -1,7 +1,7 @@
 // Non-blocking transfers in flight, fences and barriers.
 #pragma once
 
-#include "armci/job.h"
+#include "armci/meeting.h"
 
 namespace ferry::armci {
 
@@ -10,6 +10,11 @@ void remember(ferry_request request, int target, armci_hdl_t* handle);
 
 void wait_for(ferry_request& request);
 void fence_all();
-void barrier(const ARMCI_Group& group);  // Begins with fence_all.
+// Fences, and sets the purpose. What follows must meet or combine before it calls a collective of MPI's.
+void begin_collective(Collective collective, std::initializer_list<int> arguments = {});
+void barrier(const ARMCI_Group& group, Collective collective = Collective::barrier);  // That, and a meeting.
+
+// Whether this thread has called ARMCI_AllFence since its last collective.
+bool follows_all_fence();
 
 }  // namespace ferry::armci

@@ -32,6 +32,7 @@ void add_floats(const ARMCI_Group& group, MutableBytes values) {
 template <class T>
 void multiply_floats(const ARMCI_Group& group, std::span<T> values) {
   const std::size_t most = std::max<std::size_t>(1, MiB / group.size);
+  meet(group);
   for (std::size_t at = 0; at < values.size(); at += most) {
     const std::span<T> part = values.subspan(at, std::min(most, values.size() - at));
     const auto bytes = static_cast<int>(part.size_bytes());

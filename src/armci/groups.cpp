@@ -26,7 +26,7 @@ int* world_ranks(MPI_Group group, int size) {
 // Like every collective it begins with a fence. It also meets, since MPI need not wait for all to make a communicator.
 template <class... Choices>
 ARMCI_Group derive(const ARMCI_Group& parent, auto make, Choices... choices) {
-  barrier(parent);
+  barrier(parent, Collective::grouping);
   MPI_Comm comm;
   make(parent.comm, choices..., &comm);
   return adopt_group(comm);
@@ -69,7 +69,7 @@ void ARMCI_Group_create_child(int size, int* ranks, ARMCI_Group* group, ARMCI_Gr
   }
   const int rank = std::find(members, members + size, job.world.rank) - members;
   *group = {.comm = MPI_COMM_NULL, .reserved_comm = MPI_COMM_NULL, .members = members, .rank = -1, .size = size};
-  fence_all();
+  begin_collective(Collective::grouping);
   if (rank == size) return;
   MPI_Group world, chosen;
   MPI_Comm_group(job.founding, &world);
@@ -94,6 +94,7 @@ int ARMCIX_Group_dup(ARMCI_Group* parent, ARMCI_Group* group) {
 // It waits for nobody, since programs free their groups in any order, and even after ARMCI_Finalize.
 void ARMCI_Group_free(ARMCI_Group* group) {
   if (job.depth > 0) fence_all();
+  if (group->members == job.default_group.members) job.default_group = job.world;
   drop_group(*group);
 }
 

@@ -98,6 +98,7 @@ int start(MPI_Comm comm) {
   job.domain_size = find_domain_size(job.world.size);
   job.domain = split_world(job.world.rank / job.domain_size);
   job.masters = split_world(job.domain.rank == 0 ? 0 : MPI_UNDEFINED);
+  begin_collective(Collective::allocation);
   open_meeting_place();
   open_slabs();
   return 0;

@@ -4,6 +4,9 @@
 // message from here would never arrive.
 #pragma once
 
+#include <cstdint>
+#include <initializer_list>
+
 #include "armci/job.h"
 
 namespace ferry::armci {
@@ -12,7 +15,11 @@ namespace ferry::armci {
 void open_meeting_place();
 void close_meeting_place();  // When ferry_finalize is about to free it.
 
-// Neither fences.
+enum class Collective : std::uint8_t { barrier, broadcast, reduction, selection, allocation, freeing, grouping };
+// What this thread meets for from now on, and the arguments that all members must share.
+void set_purpose(Collective collective, std::initializer_list<int> arguments);
+
+// Neither fences. Both end the job if the members' purposes differ.
 void meet(const ARMCI_Group& group);
 void combine(const ARMCI_Group& group, void* values, int count, MPI_Datatype type, MPI_Op reduction);
 

@@ -28,7 +28,7 @@ struct Array {
   Block block;                       // A segment id of 0 marks a free place.
   std::vector<std::uint32_t> sizes;  // By world rank. Empty unless it is in a slab.
   int held_parts = 0;                // Those that are not empty, and that their ranks have not freed.
-  bool is_own_part_freed = false;
+  bool is_own_part_freed = false, is_of_world = false;
 
   bool is_in_slab() const { return !sizes.empty(); }
 };
@@ -109,7 +109,7 @@ void free_array(std::size_t index, const ARMCI_Group& group) {
 Array make_array(std::size_t bytes, const ARMCI_Group& group) {
   std::vector<std::uint32_t> sizes(group.size);
   sizes[group.rank] = std::min<std::size_t>(bytes, UINT32_MAX);  // Far too large for a slab.
-  fence_all();
+  begin_collective(Collective::allocation);
   combine(group, sizes.data(), sizes.size(), MPI_UINT32_T, MPI_BOR);
   Array array{take_block(group, bytes, std::ranges::max(sizes))};
   if (array.block.bytes == 0) return array;
@@ -124,6 +124,7 @@ int allocate(void** bases, armci_size_t bytes, const ARMCI_Group& group) {
   const std::size_t index = index_of(0, 0);
   arrays.resize(std::max(arrays.size(), index + 1));
   arrays[index] = make_array(bytes, group);
+  arrays[index].is_of_world = group.size == job.world.size;
   for (int i = 0; i < group.size; ++i) bases[i] = name_part(index, group.members[i]);
   arrays[index].held_parts = group.size - std::count(bases, bases + group.size, nullptr);
   if (arrays[index].held_parts == 0) free_array(index, group);  // It has no name.
@@ -149,7 +150,7 @@ int release(void* own_base, const ARMCI_Group& group) {
   const NearPart part = own_base ? near_part_at(own_base, 0, job.world.rank) : NearPart{};
   if (own_base && std::exchange(arrays[part.index].is_own_part_freed, true)) fail("an allocation is freed twice");
   const Name own{part.start.segment.id, part.start.offset};
-  fence_all();
+  begin_collective(Collective::freeing);
 
   // Usually all give one name. Then no bit of it is both set on one rank and clear on another.
   std::uint64_t bits[] = {own.segment, own.offset, ~own.segment, ~own.offset};
@@ -161,6 +162,12 @@ int release(void* own_base, const ARMCI_Group& group) {
   combine(group, names.data(), 2 * group.size, MPI_UINT64_T, MPI_BOR);
   for (const Name name : names) note_freed(name, 1, group);
   return 0;
+}
+
+// GA_Freemem names no group, whichever its memory has.
+const ARMCI_Group& group_that_frees(void* own_base) {
+  const bool is_of_world = !own_base || arrays[near_part_at(own_base, 0, job.world.rank).index].is_of_world;
+  return is_of_world ? job.world : job.default_group;
 }
 
 // Unmirrored, because no mirror would hear of stores through pointers.
@@ -182,7 +189,7 @@ std::optional<ferry_segment> try_segment(std::size_t bytes, const ARMCI_Group& g
   const ferry_alloc_options options = segment_options();
   ferry_segment segment;
   ferry_status status;
-  barrier(group);
+  barrier(group, Collective::allocation);
   patiently([&] {
     status = ferry_alloc_group(group.members, group.size, bytes, &options, &segment);
     return status == FERRY_ERR_NO_MEMORY ? FERRY_OK : status;
@@ -199,7 +206,7 @@ ferry_segment allocate_segment(std::size_t bytes, const ARMCI_Group& group) {
 }
 
 void free_segment(ferry_segment segment, const ARMCI_Group& group) {
-  barrier(group);
+  barrier(group, Collective::freeing);
   patiently([&] { return ferry_free(segment); });
 }
 
@@ -231,14 +238,14 @@ using namespace ferry::armci;
 
 int ARMCI_Malloc(void** bases, armci_size_t bytes) { return allocate(bases, bytes, job.world); }
 int ARMCI_Malloc_group(void** bases, armci_size_t bytes, ARMCI_Group* group) { return allocate(bases, bytes, *group); }
-int ARMCI_Free(void* own_base) { return release(own_base, job.world); }
+int ARMCI_Free(void* own_base) { return release(own_base, group_that_frees(own_base)); }
 int ARMCI_Free_group(void* own_base, ARMCI_Group* group) { return release(own_base, *group); }
 
 int ARMCI_Malloc_memdev(void** bases, armci_size_t bytes, const char*) { return allocate(bases, bytes, job.world); }
 int ARMCI_Malloc_group_memdev(void** bases, armci_size_t bytes, ARMCI_Group* group, const char*) {
   return allocate(bases, bytes, *group);
 }
-int ARMCI_Free_memdev(void* own_base) { return release(own_base, job.world); }
+int ARMCI_Free_memdev(void* own_base) { return release(own_base, group_that_frees(own_base)); }
 
 void* ARMCI_Malloc_local(armci_size_t bytes) {
   void* buffer;

@@ -59,7 +59,7 @@ MPI_Op reduction_named(std::string_view name) {
 
 void reduce(const ARMCI_Group& group, void* values, int count, std::string_view name, int type) {
   if (group.rank < 0) return;
-  fence_all();
+  begin_collective(Collective::reduction, {count, type, MPI_Op_c2f(reduction_named(name))});
   with_type(type, values, [&]<class T>(T* typed, MPI_Datatype datatype) {
     if (name.starts_with("abs"))
       for (auto& value : std::span(typed, count)) value = std::abs(value);
@@ -72,14 +72,16 @@ void reduce(const ARMCI_Group& group, void* values, int count, std::string_view 
 
 void broadcast(const ARMCI_Group& group, void* data, int bytes, int root) {
   if (group.rank < 0) return;
-  fence_all();
+  begin_collective(Collective::broadcast, {root});
+  meet(group);
   await([&](MPI_Request* request) { MPI_Ibcast(data, bytes, MPI_BYTE, rank_in(group, root), group.comm, request); });
 }
 
 void select(const ARMCI_Group& group, void* record, int bytes, std::string_view name, int type, bool contribute) {
   if (group.rank < 0) return;
   if (!name.starts_with("min") && !name.starts_with("max")) fail("there is no selection " + std::string(name));
-  fence_all();
+  begin_collective(Collective::selection, {type, name.starts_with("min")});
+  meet(group);
   struct {
     long double key;  // Holds every type exactly.
     int rank;
@@ -95,7 +97,9 @@ void select(const ARMCI_Group& group, void* record, int bytes, std::string_view 
   if (least.rank != INT_MAX) broadcast(group, record, bytes, least.rank);
 }
 
-// Global Arrays has no other way to select within a group.
+// Where a call names no group, it is among those whom Global Arrays means by it (journal/calls-without-a-group.md).
+// It syncs the world with ARMCI_AllFence and a barrier. A barrier alone is that of the default group's ghost cells.
+const ARMCI_Group& at_barrier() { return follows_all_fence() ? job.world : job.default_group; }
 const ARMCI_Group& selecting(int scope) { return scope == SCOPE_ALL ? job.default_group : in_scope(scope, job.world); }
 
 // A rank cannot wait until it has itself received, so MPI gets a copy, which stays until it has been read.
@@ -151,9 +155,9 @@ void armci_msg_bintree(int scope, int* root, int* up, int* left, int* right) {
   *right = member(2 * group.rank + 2);
 }
 
-void armci_msg_barrier() { barrier(job.world); }
+void armci_msg_barrier() { barrier(at_barrier()); }
 void armci_msg_group_barrier(ARMCI_Group* group) { barrier(*group); }
-void parmci_msg_barrier() { barrier(job.world); }
+void parmci_msg_barrier() { barrier(at_barrier()); }
 void parmci_msg_group_barrier(ARMCI_Group* group) { barrier(*group); }
 
 void armci_msg_bcast(void* data, int bytes, int root) { broadcast(job.world, data, bytes, root); }
@@ -181,7 +185,7 @@ void armci_msg_reduce_scope(int scope, void* values, int count, const char* oper
 
 #define FERRY_ARMCI_REDUCTIONS(name, Value, type)                                                    \
   void armci_msg_##name(Value* values, int count, const char* operation) {                           \
-    reduce(job.world, values, count, operation, type);                                               \
+    reduce(job.default_group, values, count, operation, type);                                       \
   }                                                                                                  \
   void armci_msg_group_##name(Value* values, int count, const char* operation, ARMCI_Group* group) { \
     reduce(*group, values, count, operation, type);                                                  \

@@ -521,6 +521,14 @@ TEST(Fault, SilentNodeDuringABarrier) {
   ARMCI_Barrier();
 }
 
+void mix_up(bool reduces) {
+  int value = 1;
+  reduces ? armci_msg_igop(&value, 1, "+") : ARMCI_Barrier();
+}
+
+TEST(Mixup, OnOneNode) { mix_up(me % 2 == 1); }
+TEST(Mixup, BetweenNodes) { mix_up(me >= 2); }
+
 TEST(Fault, WildPointer) {
   int local;
   ARMCI_Get(&local, &local, sizeof local, next);

@@ -2,8 +2,13 @@
 #include <ga.h>
 #include <gtest/gtest.h>
 #include <macdecls.h>
+#include <mpi.h>
+#include <unistd.h>
 
+#include <functional>
 #include <vector>
+
+extern "C" void ga_ghost_barrier_();  // Only Fortran has it.
 
 namespace {
 
@@ -75,6 +80,132 @@ TEST(GlobalArrays, MultipliesInTwoGroupsAtOnce) {
   GA_Pgroup_set_default(groups[GA_Nodeid() % 2]);
   multiply_by_tasks_and_check();
   GA_Pgroup_set_default(GA_Pgroup_get_world());
+}
+
+// Each half of the ranks has its own default group, and is told which half it is.
+void in_halves(const std::function<void(int)>& work) {
+  int low[] = {0, 1}, high[] = {2, 3}, even[] = {0, 2}, odd[] = {1, 3};
+  const int rank = GA_Nodeid();
+  for (const bool is_across_nodes : {false, true}) {
+    const int groups[] = {GA_Pgroup_create(is_across_nodes ? even : low, 2),
+                          GA_Pgroup_create(is_across_nodes ? odd : high, 2)};
+    const int half = is_across_nodes ? rank % 2 : rank / 2;
+    GA_Pgroup_set_default(groups[half]);
+    work(half);
+    GA_Pgroup_set_default(GA_Pgroup_get_world());
+    GA_Sync();
+  }
+}
+
+// With one element that is not zero, every kind of norm is that element.
+template <class T>
+void take_norms(int type, T element) {
+  int array = create(type, {10, 10}), corner[] = {9, 9}, pitch = 1;
+  if (GA_Nodeid() == 0) NGA_Put(array, corner, corner, &element, &pitch);
+  GA_Sync();
+  double one, infinity;
+  GA_Norm1(array, &one);
+  GA_Norm_infinity(array, &infinity);
+  EXPECT_EQ(one, element);
+  EXPECT_EQ(infinity, element);
+  GA_Destroy(array);
+}
+
+void update_ghosts(double value) {
+  int sides[] = {8, 8}, widths[] = {1, 1}, padded[2], pitch;
+  const int array = NGA_Create_ghosts(C_DBL, 2, sides, widths, const_cast<char*>("ghosts"), nullptr);
+  GA_Fill(array, &value);
+  GA_Update_ghosts(array);
+  ga_ghost_barrier_();
+  double* cells;
+  NGA_Access_ghosts(array, padded, &cells, &pitch);
+  EXPECT_EQ(cells[0], value);
+  GA_Destroy(array);
+}
+
+void use_whole_arrays(double value) {
+  int a = create(C_DBL, {10, 10}), b = GA_Duplicate(a, const_cast<char*>("b")), diagonal = create(C_DBL, {10});
+  int low[] = {0, 0}, high[] = {4, 4}, last[] = {9, 9}, where[2], pitch = 1;
+  double one = 1, greatest = 100 * value, found;
+  GA_Fill(a, &value);
+  GA_Transpose(a, b);
+  GA_Add(&one, a, &one, b, b);
+  GA_Symmetrize(b);
+  GA_Elem_multiply(a, b, b);
+  EXPECT_EQ(GA_Ddot(a, b), 200 * value * value * value);
+  EXPECT_EQ(NGA_Ddot_patch(a, 'n', low, high, a, 'n', low, high), 25 * value * value);
+  GA_Copy(a, b);
+  GA_Shift_diagonal(b, &one);
+  GA_Get_diag(b, diagonal);
+  EXPECT_EQ(GA_Ddot(diagonal, diagonal), 10 * (value + 1) * (value + 1));
+  if (GA_Nodeid() == 0) NGA_Put(a, last, last, &greatest, &pitch);
+  NGA_Select_elem(a, const_cast<char*>("max"), &found, where);
+  EXPECT_EQ(found, greatest);
+  for (int array : {a, b, diagonal}) GA_Destroy(array);
+}
+
+void exchange(double value) {
+  double sum = value, sent = value + GA_Nodeid();
+  GA_Dgop(&sum, 1, const_cast<char*>("+"));
+  GA_Brdcst(&sent, sizeof sent, 1);
+  EXPECT_EQ(sum, 2 * value);
+  EXPECT_EQ(sent, value + 1);
+}
+
+const std::function<void(int)> kOperations[] = {[](int value) { take_norms<double>(C_DBL, value); },
+                                                [](int value) { take_norms<float>(C_FLOAT, value); },
+                                                [](int value) { take_norms<int>(C_INT, value); },
+                                                [](int value) { take_norms<long>(C_LONG, value); },
+                                                update_ghosts,
+                                                use_whole_arrays,
+                                                exchange};
+
+TEST(GlobalArrays, KeepsApartGroupsThatDoTheSame) {
+  for (const auto& operation : kOperations) in_halves([&](int half) { operation(1 + half); });
+}
+
+TEST(GlobalArrays, KeepsApartGroupsThatDoSomethingElse) {
+  for (const auto& operation : kOperations)
+    in_halves([&](int half) { half == 0 ? operation(3) : multiply_by_tasks_and_check(); });
+}
+
+TEST(GlobalArrays, NeedsNoOutsiderInAGroup) {
+  in_halves([](int half) {
+    if (half == 0)
+      for (const auto& operation : kOperations) operation(3);
+    MPI_Barrier(MPI_COMM_WORLD);
+  });
+}
+
+// Global Arrays takes a rank's number in the world for that in the group here, so only the first ranks can do this.
+TEST(GlobalArrays, FreesAGroupsMemoryWithoutOutsiders) {
+  int low[] = {0, 1};
+  const int group = GA_Pgroup_create(low, 2);
+  if (GA_Nodeid() < 2) {
+    GA_Pgroup_set_default(group);
+    GA_Freemem(GA_Getmem(MT_F_DBL, 100, group));
+    GA_Pgroup_set_default(GA_Pgroup_get_world());
+  }
+  MPI_Barrier(MPI_COMM_WORLD);
+}
+
+TEST(GlobalArrays, StillReachesTheWorldFromAGroup) {
+  const int world = GA_Pgroup_get_world(), rank = GA_Nodeid(), array = create(C_DBL, {4});
+  double value = 0;
+  in_halves([&](int half) {
+    int own = rank, first = 0, last = 3;
+    double all[4], sent = rank;
+    ++value;
+    if (half == 1) usleep(50'000);  // A sync of one half would leave the other behind.
+    NGA_Put(array, &own, &own, &value, nullptr);
+    GA_Pgroup_sync(world);
+    NGA_Get(array, &first, &last, all, nullptr);
+    for (const double seen : all) EXPECT_EQ(seen, value);
+    EXPECT_EQ(GA_Ddot(array, array), 4 * value * value);
+    GA_Pgroup_brdcst(world, &sent, sizeof sent, 3);
+    EXPECT_EQ(sent, 3);
+  });
+  GA_Destroy(array);
 }
 
 TEST(GlobalArrays, ScattersGathersAndSelects) {

@@ -59,7 +59,8 @@ MPI_Comm armci_group_comm(ARMCI_Group* group);
  * followed; the others are only names. */
 int ARMCI_Malloc(void** bases, armci_size_t bytes);
 int ARMCI_Malloc_group(void** bases, armci_size_t bytes, ARMCI_Group* group);
-/* Collective too, but members may free their parts in different orders. The memory goes with the last part. */
+/* Collective too, but members may free their parts in different orders. The memory goes with the last part.
+ * ARMCI_Free frees a group's part among the default group. */
 int ARMCI_Free(void* own_base);
 int ARMCI_Free_group(void* own_base, ARMCI_Group* group);
 /* The same: there is only one kind of memory. */

@@ -1,5 +1,6 @@
 /* ARMCI's messages and collectives. They travel through MPI, and all but receiving begin with a fence.
- * Roots are world ranks. */
+ * Roots are world ranks. A call that names no group is among all ranks, unless its comment says otherwise.
+ * Ranks that meet in different collectives end the job. */
 #ifndef FERRY_ARMCI_MESSAGE_H
 #define FERRY_ARMCI_MESSAGE_H
 
@@ -28,6 +29,7 @@ int armci_msg_rcvany(int tag, void* buffer, int capacity, int* bytes); /* return
 /* The caller's neighbours in a binary tree over the scope; -1 where there is none. */
 void armci_msg_bintree(int scope, int* root, int* up, int* left, int* right);
 
+/* Without a group: among the default group, but among all ranks if ARMCI_AllFence has followed the last collective. */
 void armci_msg_barrier(void);
 void armci_msg_group_barrier(ARMCI_Group* group);
 void parmci_msg_barrier(void);
@@ -40,11 +42,13 @@ void armci_msg_group_bcast_scope(int scope, void* data, int bytes, int root, ARM
 
 /* Reductions in place: + * min max absmin absmax, and for integers && || & | land lor band bor and or (bitwise). */
 void armci_msg_gop_scope(int scope, void* values, int count, const char* operation, int type);
+/* These five are among the default group. */
 void armci_msg_igop(int* values, int count, const char* operation);
 void armci_msg_lgop(long* values, int count, const char* operation);
 void armci_msg_llgop(long long* values, int count, const char* operation);
 void armci_msg_fgop(float* values, int count, const char* operation);
 void armci_msg_dgop(double* values, int count, const char* operation);
+
 void armci_msg_group_gop_scope(int scope, void* values, int count, const char* operation, int type, ARMCI_Group* group);
 void armci_msg_group_igop(int* values, int count, const char* operation, ARMCI_Group* group);
 void armci_msg_group_lgop(long* values, int count, const char* operation, ARMCI_Group* group);
@@ -56,7 +60,7 @@ void armci_msg_reduce(void* values, int count, const char* operation, int type);
 void armci_msg_reduce_scope(int scope, void* values, int count, const char* operation, int type);
 
 /* Everyone gets the record whose first value is the "min" or "max" among those who contribute one.
- * A NaN counts as both. Unlike the calls above, these take SCOPE_ALL to mean the default group. */
+ * A NaN counts as both. These take SCOPE_ALL to mean the default group. */
 void armci_msg_sel(void* record, int bytes, const char* operation, int type, int contribute);
 void armci_msg_sel_scope(int scope, void* record, int bytes, const char* operation, int type, int contribute);
 

@@ -1,0 +1,16 @@
+# Global Arrays' norms and its barrier of ghost cells mixed two groups
+
+**Found by** an independent test of b208ffd2.
+
+**How it showed.** Two groups each made theirs the default, and took the norm of an array of their own. Both got the sum, or the
+maximum, over both arrays. If only one did, its reduction met some other collective of the other group.
+
+**Cause.** `armci_msg_dgop`, its siblings and `armci_msg_barrier` were among the world. `ARMCI_Free` was too, so `GA_Freemem` in a group hung.
+And nothing compared what the ranks had met for.
+
+**Fix.** [Each call is among those whom Global Arrays means](../calls-without-a-group.md), and ranks that meet in different collectives end the job.
+
+**Test.** `global_arrays`, under each MPI, runs norms, ghost cells and other operations in one group, beside a group that does the same, something else
+or nothing. It also syncs the world from within groups, which a copy of ComEx's rule would break. `armci.mixup.*` has the comparison.
+
+**Cost.** A broadcast waits for all members. A program that calls those six itself, under a default group, must name the world if it means that.

@@ -1,0 +1,31 @@
+# Whom a call of libarmci means, if it names no group
+
+**Problem.** Norms and the barrier of ghost cells [mixed the ranks of two groups](bugs/ga_norm_mixes_groups.md). ARMCI's runtimes disagree:
+without a group, ComEx means the default group throughout, and ARMCI-MPI the world. We had guessed that Global Arrays makes such
+calls only when it means the world. So we read every one in its versions 5.8.2 and 5.9.
+
+| Call | Global Arrays makes it for | It means | ComEx | Here |
+|---|---|---|---|---|
+| `armci_msg_igop` and its four siblings | Norms; `ga_gop` if the world is the default | The default group | Default | **Default** |
+| `armci_msg_sel_scope` | `ga_select_elem` | The default group | Default | Default |
+| `armci_msg_barrier`, alone | `ga_ghost_barrier` | The default group | Default | **Default** |
+| `armci_msg_barrier`, after `ARMCI_AllFence` | Every sync of the world | The world | Default | World |
+| `ARMCI_Free` | `GA_Freemem`; arrays of the world | The memory's group | Default | **Default, if the memory is a group's** |
+| `armci_msg_gop_scope` | Dot products of the world's arrays | The world | Default | World |
+| `armci_msg_bcast` | Broadcasts in the world | The world | Default | World |
+| `ARMCI_Malloc` | Arrays of the world | The world | Default | World |
+| Mutexes, `armci_msg_bintree`, `_me`, `_nproc`, `_snd`, `_rcv` | | The world | World | World |
+| `ARMCI_Barrier`, `armci_msg_reduce`, `_brdcst`, `_bcast_scope` | Nothing | | Default | World, as released |
+
+| Option | Against |
+|---|---|
+| The world throughout, as ARMCI-MPI | Wrong norms |
+| The default group throughout, as ComEx | While a group is the default, a sync of the world would wait for that group alone, and a dot product of the world's arrays would be a part of the sum. Both are right today, and would go wrong in silence |
+| End the job at such a call under a default group | It refuses those right programs too |
+| **What Global Arrays means by each** | A barrier's meaning depends on the call before it |
+
+The last is exact for Global Arrays, which calls `ARMCI_AllFence` only just before a barrier of the world.
+
+**Meetings now compare their purposes,** so that a wrong reading ends the job and mixes nothing. In shared memory that is one more word.
+Through MPI it is a reduction of 16 bytes, which takes the place of a barrier, or runs beside the values. A broadcast, a selection and
+a product of floats begin with a meeting, as they do in ComEx. A broadcast's length is not compared, since receivers may name a larger buffer.
