@@ -157,6 +157,7 @@ A page tells what was known when it was written. [The architecture](../docs/inte
 | [fortran-sections](fortran-sections.md) | Every kind of array section, and what gfortran makes of each |
 | [armci](armci.md) | Global Arrays and NWChem, and starting under MPI |
 | [slabs](slabs.md) | Making and freeing arrays of uneven sizes |
+| [calls-without-a-group](calls-without-a-group.md) | Whether a call of `libarmci` means the default group or the world |
 | [tamm](tamm.md) | TAMM on `libarmci`: what ComEx allows, Global Arrays by CMake, and times against MPI-PR |
 
 | Running and watching a job | |

@@ -77,6 +77,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [An allreduce flooded a slow link](allreduce_floods_slow_link.md)
 - [A floating-point sum lost small terms beside large ones that cancel](allreduce_loses_small_terms.md)
 - [An atomic that was done timed out, with nothing to resume](applied_atomic_times_out.md)
+- [Global Arrays' norms and its barrier of ghost cells mixed two groups](ga_norm_mixes_groups.md)
 - [Creating mutexes hung beside an MPI transfer](armci_create_mutexes_stops_mpi.md)
 - [ARMCI_Finalize outlasted FERRY_GIVE_UP](armci_finalize_outlasts_give_up.md)
 - [libarmci's group calls did not fence](armci_group_create_does_not_fence.md)
