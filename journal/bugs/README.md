@@ -836,3 +836,9 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A lock gave up before any hold had lasted a timeout](lock_gives_up_too_soon.md)
 - [A restarted node waited for a share of a lease, in two ways](newcomer_waits_for_a_watch.md)
 - [An overloaded link stayed slow after its overload](bbr_keeps_connection_crawling.md)
+- [A product inside a block missed other ranks' stores, after an earlier death](dot_in_block_misses_stores_after_death.md)
+- [The bits of a broadcast's result depended on who had failed](broadcast_result_follows_survivors.md)
+- [A Python newcomer was refused for passing what it had been given](newcomer_is_refused_for_equal_tiles.md)
+- [One large element made another state pass for rounding](large_element_lets_other_state_pass.md)
+- [A second Ctrl-C at the end of `a += b` left the ranks with different arrays](second_ctrl_c_splits_array.md)
+- [Three of NumPy's arguments were misread](python_misreads_rare_arguments.md)

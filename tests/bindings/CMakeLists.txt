@@ -129,7 +129,9 @@ set(in_a_new_folder sh -c [[folder=$(mktemp -d) && cd "$folder" && "$@" && rm -r
 add_test(NAME Bindings.PythonLoops COMMAND ${PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/loops_test.py)
 add_test(NAME Bindings.PythonLikeNumPy COMMAND ${PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/like_numpy_test.py)
 add_test(NAME Bindings.PythonLinearAlgebra COMMAND ${PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/linalg_test.py)
-set_tests_properties(Bindings.PythonLoops Bindings.PythonLikeNumPy Bindings.PythonLinearAlgebra PROPERTIES TIMEOUT 600
+add_test(NAME Bindings.PythonAfterLosses COMMAND ${PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/after_losses_test.py)
+set_tests_properties(Bindings.PythonLoops Bindings.PythonLikeNumPy Bindings.PythonLinearAlgebra Bindings.PythonAfterLosses
+  PROPERTIES TIMEOUT 600
   ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1" LABELS unsanitized)
 add_test(NAME Bindings.PythonEinsum COMMAND ${run} ${PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/einsum_test.py)
 add_test(NAME Bindings.PythonEinsumSurvives COMMAND ${PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/einsum_crash_test.py 19)

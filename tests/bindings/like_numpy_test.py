@@ -166,6 +166,7 @@ class Comparisons(unittest.TestCase):
                 "np.dot(a, 2)": r"a \* x", "np.where(a)": "np.asarray",
                 "x += a": "x = x \\+ a", "np.exp(a, where=x > 0, out=a)": "np.where",
                 "a.sum(0, None, a)": "a.assign", "np.round(a, 0, a)": "a.assign", "a.max(initial=0)": "axis, keepdims",
+                "a.reshape(16, order=b'F')": "a.T", "a.ravel(b'F')": "a.T",
                 "a.reshape(16, order='F')": "a.T", "np.linalg.norm(a, 2)": "Frobenius", "bool(a > 0)": "a.any",
                 "np.ma.ones(4) < a": "read it first", "a.part[[0, 1]]": "integers, slices", "a.part[0] = a": "not fit",
                 "a[a > 1] = 0": "np.where", "a[a > 1]": "np.where", "a.accumulate(a.part[0] > 1, 1)": "np.where",
@@ -186,6 +187,11 @@ class Comparisons(unittest.TestCase):
                 self.assertRegex(str(answer), words, code)
             for answer in job.run("answer = np.array_equal(a, x), np.array_equal(s, np.eye(4))").values():
                 self.assertEqual(answer, (True, True), code)
+
+    def test_numpys_own_default_counts_as_none_given(self):
+        answers = self.start(2).run("a = ferry.zeros((4, 4))\nanswer = [np.shape(reduce(a, keepdims=np._NoValue)) "
+                                    "for reduce in (np.sum, np.max, np.mean, np.var, np.argmax)]")
+        self.assertEqual(list(answers.values()), [[()] * 5] * 2)
 
     def test_no_rank_holds_a_whole_array(self):
         job = self.start(2)

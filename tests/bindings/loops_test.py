@@ -90,6 +90,37 @@ def update(x, after, lines):
         sys.settrace(None)
         ferry._c.lib.ferry_allreduce_in_passing = allreduce
 """
+TWO_INTERRUPTIONS = """
+import itertools, signal, sys
+def update(x, calls):
+    rounds, left, allreduce = [], itertools.count(calls - 1, -1), ferry._c.lib.ferry_allreduce_in_passing
+    def again(*_):
+        if next(left) == 0:
+            signal.raise_signal(signal.SIGINT)
+    def interrupted(*arguments):
+        rounds.append(allreduce(*arguments))
+        if len(rounds) == 2 and calls:
+            sys.setprofile(again)
+            signal.raise_signal(signal.SIGINT)
+        return rounds[-1]
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        ferry._c.lib.ferry_allreduce_in_passing = interrupted
+        x += 1
+    except KeyboardInterrupt:
+        pass
+    finally:
+        ferry._c.lib.ferry_allreduce_in_passing = allreduce
+    return next(left) < 0
+def outlasting(*arguments):
+    try:
+        try:
+            return update(*arguments)
+        finally:
+            sys.setprofile(None)
+    except KeyboardInterrupt:
+        return False
+"""
 
 
 def count_rounds(job, code):
@@ -226,6 +257,18 @@ class Loops(unittest.TestCase):
             if not counted[0]:
                 break
         self.assertGreater(lines, 10)
+
+    def test_an_update_that_is_interrupted_twice_leaves_all_ranks_one_array(self):
+        """Rank 0 gets a Ctrl-C in the last round, and another at each later call or return in turn."""
+        job = self.start(2)
+        self.run_well(job, TWO_INTERRUPTIONS + "x = ferry.zeros(6, name='x')")
+        for calls in range(1, 999):
+            came_twice = self.run_well(job, "answer = outlasting(x, calls * (ferry.rank() == 0))", calls=calls)[0]
+            self.assertEqual(set(job.run("answer = (*x.get(), x.name, x.sum())").values()),
+                             {(*[calls] * 6, "x", 6 * calls)}, calls)
+            if not came_twice:
+                break
+        self.assertGreater(calls, 10)
 
     def test_a_write_counts_though_its_rank_dies_before_any_round(self):
         for code in "x.sum()", "(x + 0)[...].sum()":

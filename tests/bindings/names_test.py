@@ -40,6 +40,15 @@ class Names(unittest.TestCase):
                 a += 1
             self.assertEqual((a.name, shown()), ("sum", {"sum"}))
 
+    def test_a_copy_takes_one_and_a_save_keeps_it(self):
+        with ferry.zeros(8) as a, a.copy(name="copy") as copy, ferry.alloc(2, name="ψ") as segment:
+            self.assertEqual(shown(), {"copy", "ψ"})
+            ferry.save("named", a=a, copy=copy, segment=segment)
+        loaded = ferry.load("named")
+        self.assertEqual(([item.name for item in loaded.values()], shown()), ([None, "copy", "ψ"], {"copy", "ψ"}))
+        for item in loaded.values():
+            item.free()
+
     def test_one_bad_name_refuses_the_call_on_every_rank(self):
         for make in ferry.alloc, ferry.zeros:
             for bad, error in ("é" * 33, ValueError), ("a\0b", ValueError), (b"bytes", TypeError):

@@ -23,7 +23,7 @@ from .reading import Reading
 from .selection import Selection
 from .sparsity import has_values
 from .tiled_array import Blueprint, TiledArray
-from .tiling import Tiling, blocks_of
+from .tiling import Tiling, blocks_of, even_tile
 from .values import assigned, type_of_sums
 
 BLOCK = 1 << 18  # Elements of a result that a rank works on at a time. They stay in its cache.
@@ -62,8 +62,8 @@ def _computed(function: Kernel, operands: Sequence[Any], like: TiledArray, dtype
     if model.shape == shape and present is None:
         blueprint = _dense_blueprint(model._tiling, dtype)
     else:
-        blueprint = Blueprint(shape, dtype, present=present,
-                              tile=model.tile if model.shape == shape else None).derived_from(model._tiling)
+        blueprint = (Blueprint(shape, dtype, present=present, tile=model.tile).derived_from(model._tiling)
+                     if model.shape == shape else evenly(shape, dtype, model))
 
     def values(*blocks: Any) -> Any:
         return function(*blocks).astype(sample.dtype, casting="safe", copy=False)
@@ -84,11 +84,16 @@ def _computed(function: Kernel, operands: Sequence[Any], like: TiledArray, dtype
     sources = _readable(operands, result._tiling, result._owners)
     if replacing is not None and may_swap:
         _follow_where_absent(result, function, operands)
-        result._share_out(None, store, then=replacing._swapping_memory(result), freeing=freeing)
+        result._share_out(None, store, if_done=replacing._swapping_memory(result), freeing=freeing)
     else:
         result._share_out(None, store, freeing=freeing)
         _follow_where_absent(result, function, operands)
     return result, may_swap
+
+
+def evenly(shape: Sequence[int], dtype: Any, *models: TiledArray) -> Blueprint:
+    """For a result of a new shape. The tiles decide the bits of later sums, so they must not follow the survivors."""
+    return Blueprint(shape, dtype, tile=even_tile(shape, job.size())).derived_from(*(a._tiling for a in models))
 
 
 def _dense_blueprint(model: Tiling, dtype: np.dtype[Any]) -> Blueprint:
@@ -144,11 +149,11 @@ def reduction(name: Any, function: Kernel, *operands: Any, like: TiledArray, com
         if (partials := _in_one_round(description, term, joined, operands, tiling, wide)) is not None:
             return total(partials)
         description = None
-    sources = _readable(operands, tiling, range(job.size()))
     # Each share goes to the rank that has its first tile.
-    owners = like._owners if tiling is like._tiling else [
-        like._owners[like._tiling.place_of(tiles[0])[0] if (tiles := tiling.tiles_of(share)) else 0]
+    owners = like._workers if tiling is like._tiling else [
+        like._workers[like._tiling.place_of(tiles[0])[0] if (tiles := tiling.tiles_of(share)) else 0]
         for share in range(job.size())]
+    sources = _readable(operands, tiling, owners)
 
     def partial(share: int) -> Any:
         return joined([term(*parts(sources, block)) for tile in tiling.tiles_of(share)
@@ -180,7 +185,7 @@ def assign(a: TiledArray, values: Any) -> None:
     """Does a[...] = values once, where `values` may be a global array too."""
     values = values if isinstance(values, TiledArray) else assigned(values, a.dtype)
     _require_room(a, values)
-    values, = _readable([values], a._tiling, a._owners)
+    values, = _readable([values], a._tiling, a._workers)
     store_pieces(a, describe("assign", values), lambda block: (block, parts([values], block)[0]), values)
     _follow_where_absent(a, np.asarray, [values])
 
@@ -302,10 +307,13 @@ def _blocks(a: TiledArray, holder: int, cut: Callable[[Block], Iterator[Block]] 
     return (block for region in a._regions(holder) for block in (cut(region) if cut else blocks_of(region, BLOCK)))
 
 
-def _readable(operands: Sequence[Any], tiling: Tiling, owners: Sequence[int]) -> list[Any]:
-    """Collective. The operands for work that is shared out by such tiles. One that has just those is read where it lies."""
-    return [settled(x) if isinstance(x, TiledArray) and x._write_blocks and not _are_alike([x], tiling, list(owners)) else x
-            for x in operands]
+def _readable(operands: Sequence[Any], tiling: Tiling, workers: Sequence[int]) -> list[Any]:
+    """Collective. The operands for work that is shared out by such tiles, to those very ranks. One whose block has
+    given each of them just those tiles is read where it lies."""
+    def is_at_hand(x: TiledArray) -> bool:
+        return not x._write_blocks or (x._tiling.identity, x._workers) == (tiling.identity, list(workers))
+
+    return [settled(x) if isinstance(x, TiledArray) and not is_at_hand(x) else x for x in operands]
 
 
 def _are_alike(operands: Sequence[Any], tiling: Tiling, owners: Sequence[int]) -> bool:

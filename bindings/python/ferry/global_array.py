@@ -143,14 +143,17 @@ class GlobalArray(TiledArray):
 
     @after_the_work
     @refused_together
-    def copy(self, **options: Any) -> Any:
+    def copy(self, *, name: str | None = None, **options: Any) -> Any:
         """The options are those of zeros(), with the same defaults. But without a `tile`, the tiles stay as they are,
         and so do the absent ones."""
+        encoded_name(name)
         kept = {} if "tile" in options else {"tile": self.tile, "present": self._tiling.present}
         blueprint = Blueprint(self.shape, self.dtype, **{**kept, **options})
         if kept and "present" not in options:
             blueprint.derived_from(self._tiling)
         result = blueprint.made(zeroed=False)
+        if name:
+            result.name = name
         result.assign(self)
         return result
 

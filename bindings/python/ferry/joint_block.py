@@ -22,8 +22,8 @@ _writers = []  # The ranks that stand for the owners, for each open block that w
 
 @contextlib.contextmanager
 def joint_block(name, owners, open_accesses, write):
-    """Yields open_accesses(stack, workers), and whether any rank may `write`. `workers` has the survivor that stands for
-    each of `owners`."""
+    """Yields open_accesses(stack, workers), and `workers` if any rank may `write`. That has the survivor that stands
+    for each of `owners`."""
     losses = []  # Of earlier writes. The block's end raises them.
     is_written, = _before_the_work(losses, agreement.require_agreement, "local_tiles", name, votes=[write])
     workers = sharing.workers_of(owners)
@@ -35,7 +35,7 @@ def joint_block(name, owners, open_accesses, write):
             _raise(worst, error)
         _writers.append(writers := workers if is_written else [])
         try:
-            yield opened, is_written
+            yield opened, writers
         except (Lost, ArgumentError) as raised:
             error = raised
         finally:

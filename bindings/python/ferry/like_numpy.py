@@ -24,6 +24,7 @@ from .values import RemoteValues
 
 Function = Any  # NumPy's stubs give its functions no common type.
 _signature_of = lru_cache(256)(inspect.signature)
+_NOT_GIVEN = getattr(np, "_NoValue")  # The default of `keepdims` and others, which wrappers pass on.
 WHOLE = "would fetch the whole array: if that is meant, pass np.asarray(a)"
 
 
@@ -90,7 +91,8 @@ def function_call(function: Function, arguments: tuple[Any, ...], options: dict[
 @refused_together
 def _call(name: str, ours: Function, arguments: tuple[Any, ...], options: dict[str, Any]) -> Any:
     """Our parameters are the first of NumPy's, or must be named. So no argument is taken for another."""
-    options = {key: value for key, value in options.items() if key not in ("out", "dtype") or value is not None}
+    options = {key: value for key, value in options.items()
+               if value is not _NOT_GIVEN and (key not in ("out", "dtype") or value is not None)}
     try:
         _signature_of(ours).bind(*arguments, **options)
     except TypeError as mistake:
@@ -144,7 +146,7 @@ def _zeros_like(a: TiledArray, dtype: Any = None, *, shape: Any = None, is_dense
     """It has the same tiles, and lacks the same."""
     dtype = a.dtype if dtype is None else dtype
     if shape is not None:
-        return Blueprint(shape, dtype).made(zeroed=True)
+        return arithmetic.evenly(ghost(shape).shape, dtype, a).made(zeroed=True)
     blueprint = Blueprint(a.shape, dtype, tile=a.tile, present=None if is_dense else a._tiling.present)
     return blueprint.derived_from(a._tiling).made(zeroed=True)
 
@@ -162,7 +164,7 @@ def _full_like(a: TiledArray, fill_value: Any, dtype: Any = None, *, shape: Any 
 
 def _reshaping(function: Function) -> Function:
     def call(a: TiledArray, *arguments: Any, **options: Any) -> Any:
-        if any(isinstance(x, str) and x != "C" for x in (*arguments, *options.values())):
+        if any(isinstance(x, (str, bytes)) and x not in ("C", b"C") for x in (*arguments, *options.values())):
             raise TypeError(f"{function.__name__}() of a global array takes only order='C': use a.T first")
         if options.get("copy") is False:
             raise ValueError("a global array cannot be reshaped without a copy")

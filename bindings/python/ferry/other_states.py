@@ -55,15 +55,15 @@ def _keys_of(value: Any) -> list[Any]:
 
 
 def _is_rounding(mine: Any, theirs: Any) -> bool:
-    """Half of the digits must agree, measured by the largest element."""
+    """Half of the digits of each number must agree. Its neighbours tell nothing: one may be 1e300, for "none yet"."""
     if not all(isinstance(value, (float, complex, np.inexact, np.ndarray)) for value in (mine, theirs)):
         return False
     a, b = np.asarray(mine), np.asarray(theirs)
     if (a.dtype, a.shape) != (b.dtype, b.shape) or a.dtype.kind not in "fc":
         return False
     with np.errstate(all="ignore"):
-        slack = np.sqrt(np.finfo(b.dtype).eps) * np.abs(b[np.isfinite(b)]).max(initial=0)
-        return bool(np.allclose(a, b, rtol=0, atol=slack, equal_nan=True))
+        return all(np.allclose(part(a), part(b), rtol=np.sqrt(np.finfo(b.dtype).eps), atol=0, equal_nan=True)
+                   for part in (np.real, np.imag))
 
 
 def _replace(holder: Any, key: Any, theirs: Any) -> None:

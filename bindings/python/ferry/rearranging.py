@@ -14,13 +14,12 @@ import numpy as np
 
 from . import arithmetic, job, statements
 from .agreement import require_agreement
-from .arithmetic import Block, describe, operand, settled
+from .arithmetic import Block, describe, evenly, operand, settled
 from .bad_calls import refused_together
 from .late_warnings import after_the_work
 from .selection import Selection
 from .shortage import whole
 from .tiled_array import Blueprint, TiledArray
-from .tiling import even_tile
 from .values import NoValue, assigned
 
 
@@ -51,11 +50,6 @@ def generated(description: tuple[Any, ...], blueprint: Blueprint, values_of: Cal
     readable = [settled(x) if isinstance(x, TiledArray) else x for x in sources]
     arithmetic.compute(result, lambda block: values_of(block, *readable), cut)
     return result
-
-
-def _evenly(shape: Sequence[int], dtype: Any, *models: TiledArray) -> Blueprint:
-    """The tiles decide the bits of later sums, so they must not follow the survivors."""
-    return Blueprint(shape, dtype, tile=even_tile(shape, job.size())).derived_from(*(a._tiling for a in models))
 
 
 def _for_a_view(result: TiledArray, is_sealed: bool) -> Any:
@@ -113,7 +107,7 @@ def part(a: TiledArray, index: Any, *, is_sealed: bool = True) -> Any:
             ranges[axis] = ranges[axis][block[own]]
         return source.get((*map(_as_slice, ranges), ...)).reshape(lengths_of(block))
 
-    result = generated(("part", _named(selection), is_sealed), _evenly(selection.shape, a.dtype, a), values_of, a)
+    result = generated(("part", _named(selection), is_sealed), evenly(selection.shape, a.dtype, a), values_of, a)
     return _for_a_view(result, is_sealed)
 
 
@@ -206,7 +200,7 @@ def diagonal(a: TiledArray, offset: int = 0, axis1: int = 0, axis2: int = 1, *, 
         return source.get(tuple(index[axis] if axis in index else next(rest) for axis in range(a.ndim)))
 
     named = {"offset": offset, "axis1": first, "axis2": second}
-    result = generated(("diagonal", named, is_sealed), _evenly(shape, a.dtype, a), values_of, a)
+    result = generated(("diagonal", named, is_sealed), evenly(shape, a.dtype, a), values_of, a)
     return _for_a_view(result, is_sealed)
 
 
@@ -223,7 +217,7 @@ def diag(v: TiledArray, k: int = 0) -> Any:
         return values
 
     k = operator.index(k)
-    return generated(("diag", {"k": k}), _evenly([len(v) + abs(k)] * 2, v.dtype, v), values_of, v)
+    return generated(("diag", {"k": k}), evenly([len(v) + abs(k)] * 2, v.dtype, v), values_of, v)
 
 
 def triangle(function: Callable[..., Any], m: TiledArray, k: int = 0) -> Any:

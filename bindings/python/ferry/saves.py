@@ -1,7 +1,7 @@
 """Checkpoints: several arrays and some of the program's state, saved in one step, for a job of any size or for none.
 
 The library saves the segments, and beside them a description in JSON of what was passed. After a null come the notes of
-state.py and each segment's absent ranks, which the library does not compare (src/lib/saves/compared_state.h).
+state.py, and each segment's absent ranks and name, which the library does not compare (src/lib/saves/compared_state.h).
 """
 
 from __future__ import annotations
@@ -66,7 +66,7 @@ def load(path: str | os.PathLike, *, missing_ok: bool = False) -> Any:
         return made[-1]
 
     try:
-        return contents_of(path, saved, bring_back)
+        return contents_of(path, saved, bring_back, cuts_anew=True)
     except BaseException as error:
         lib.ferry_saved_missed(saved.pointer)
         if isinstance(error, (ArgumentError, DiskError, NoMemory)):  # Every rank gets these.
@@ -96,8 +96,9 @@ def described(contents: Any, *, by_one_team: bool = False) -> tuple[Any, bytes]:
     tree = _encode(contents, stored, notes := Notes())
     segments = [getattr(item, "_segment", item) for item in stored]
     away = [segment._away if by_one_team or not segment._is_of_a_group else OF_A_GROUP for segment in segments]
+    names = [segment.name for segment in segments]  # They come last, where an earlier version does not look.
     descriptions, values, taken, absent, identities = map(
-        json.dumps, (list(map(_describe, stored)), tree, notes.taken, away, notes.identities()))
+        json.dumps, (list(map(_describe, stored)), tree, notes.taken, away + names, notes.identities()))
     if not by_one_team:
         values = f"{json.dumps(_encode(only_stored(contents), stored))}\t, {values}\t"
         taken = f"[\t{taken[1:-1]}\t]"
@@ -133,7 +134,7 @@ def _describe(item: TiledArray | Segment) -> dict:
 def _tiling_of(description: dict) -> Tiling:
     tile = tuple(tuple(edge) if isinstance(edge, list) else edge for edge in description["tile"])
     tiling = Tiling(tuple(description["shape"]), tile, len(description["owners"]), _decode(description.get("present"), []),
-                    description.get("padded", True), description["default"])
+                    description.get("padded", True), description.get("default", False))
     tiling.zero = _decode(description.get("zero"), [])
     return tiling
 
@@ -148,7 +149,8 @@ def _keep_equal_tiles_equal(arrays: list[dict]) -> None:
         array["default"] = cut_of(array) not in chosen
 
 
-def contents_of(path: Any, saved: OpenSave, use: Callable) -> Any:
+def contents_of(path: Any, saved: OpenSave, use: Callable, *, cuts_anew: bool = False) -> Any:
+    """Unless the caller `cuts_anew` what has default tiles, all is as it was described, and gives that description."""
     if (mark := bytes(saved.state[:len(MARK)])) not in (MARK, *EARLIER_MARKS):
         if mark.startswith(MARK[:-2]) and not AWAY_MARK.startswith(mark):
             raise DiskError(f"{path} was written by a later version of ferry")
@@ -159,7 +161,8 @@ def contents_of(path: Any, saved: OpenSave, use: Callable) -> Any:
     # By default all NaNs would be one object, and so one key.
     descriptions, *_, tree = json.loads(values, parse_constant=float)  # An entry point's outline comes between.
     notes, away = json.loads(rest[0]) if rest else ([], [description.get("away") for description in descriptions])
-    _keep_equal_tiles_equal([description for description in descriptions if "tile" in description])
+    if cuts_anew:
+        _keep_equal_tiles_equal([description for description in descriptions if "tile" in description])
     stored = []
     for index, description in enumerate(descriptions):
         dtype, shape = _decode(description["dtype"], []).dtype, tuple(description["shape"])
@@ -167,4 +170,7 @@ def contents_of(path: Any, saved: OpenSave, use: Callable) -> Any:
             stored.append(use(SavedArray(saved, index, dtype, _tiling_of(description), description["owners"])))
         else:
             stored.append(use(SavedSegment(saved, index, dtype, shape, away[index])))
+    for item, name in zip(stored, away[len(stored):]):
+        if name and isinstance(item, (TiledArray, Segment)):
+            item.name = name
     return _decode(tree, stored, without_identities(notes) if len(rest) > 1 else notes)

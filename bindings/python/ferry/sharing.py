@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 from typing import Any, Callable, Sequence
 
 import numpy as np
@@ -14,7 +15,8 @@ from .late_warnings import after_the_work, hold
 from .survival import collective, survivors
 from .swallowed import Unswallowable
 
-_RAISED, _WROTE, _ENTERED, _WORDS = range(4)  # A round first counts such ranks.
+_RAISED, _WROTE, _ENTERED, _DONE, _WORDS = range(5)  # A round first counts such ranks, and the items that are done.
+Step = Callable[[Callable[[], bool]], Callable[[], None]]
 
 
 def workers_of(owners: Sequence[int]) -> list[int]:
@@ -27,7 +29,7 @@ def workers_of(owners: Sequence[int]) -> list[int]:
 @after_the_work
 def share_out(count: int, work: Callable[[int], Any], *, owners: Sequence[int] | None = None, description: Any = (),
               dtype: np.dtype[Any] | None = None, fails_alike: bool = False,
-              then: Callable[[], None] = lambda: None, freeing: Sequence[int] = ()) -> Any:
+              if_done: Step = lambda _: lambda: None, freeing: Sequence[int] = ()) -> Any:
     """Collective. Calls work(i) for each i below `count`, on owners[i] if it lives, and again if its rank fails.
 
     So `work` must be safe to repeat. It begins after every rank has entered with the same description, and its writes
@@ -36,7 +38,8 @@ def share_out(count: int, work: Callable[[int], Any], *, owners: Sequence[int] |
 
     If `work` raises on one rank, this raises on all. That rank keeps its own error, unless the call `fails_alike`.
 
-    then() is called on all survivors or on none, even if a signal's handler raises on one. It may be called twice.
+    if_done(is_done) is called before each round that may end the work, and what it returns after that round. A signal's
+    handler may prevent the latter, but is_done() can be asked at any later time, and all survivors get one answer.
     Work without a `dtype` may take along the arrays that unused.py has left for `freeing`.
     """
     if description is not None:
@@ -52,6 +55,7 @@ def share_out(count: int, work: Callable[[int], Any], *, owners: Sequence[int] |
             for item in left:
                 if workers[item] == job.rank():
                     value = work(item)
+                    sums[_DONE] += 1
                     if itemsize:
                         sums[_WORDS:].view(np.uint8)[item * itemsize:][:itemsize].view(dtype)[0] = value
         except Inexact as warning:  # From a fence in the program's own function, which it has cut short.
@@ -64,14 +68,13 @@ def share_out(count: int, work: Callable[[int], Any], *, owners: Sequence[int] |
         try:
             news = eras.Round()
             sums[_WROTE], sums[_ENTERED] = news.vote, 1
+            is_done = functools.partial(_is_done, sums, len(left))
+            decide = if_done(is_done)
             try:
                 collective(shortage.repeated, _add_up, sums, freeing)
-                if not (rest := _left_after(sums, left, workers)):
-                    then()
-            except BaseException:
-                if sums[_ENTERED] >= len(survivors()) and not _left_after(sums, left, workers):
-                    then()
-                raise
+            finally:
+                decide()
+            rest = [] if is_done() else _left_after(sums, left, workers)
             results += sums  # Each byte comes from one survivor at most.
             news.end(results[_WROTE])
             if results[_RAISED] and fails_alike:
@@ -91,6 +94,11 @@ def _add_up(sums: Any, freeing: Sequence[int]) -> None:
         unused.free(freeing, sums)
     else:
         check(lib.ferry_allreduce_in_passing(sums.ctypes.data, sums.size, INT64, SUM))
+
+
+def _is_done(sums: Any, items: int) -> bool:
+    """Until their round has been run, the sums count only this rank."""
+    return bool(sums[_DONE] == items and not sums[_RAISED] and (sums[_ENTERED] > 1 or len(survivors()) == 1))
 
 
 def _left_after(sums: Any, items: Sequence[int], workers: Sequence[int]) -> Sequence[int]:

@@ -37,16 +37,31 @@ _NUMBERS = int, float, complex, np.number
 _run_write = functools.partial(run, returns=False)
 
 
+class _Undecided:
+    """Stands in for an attribute that a round is deciding. However often signals' handlers raise after that round, the
+    array's next use then finds the same memory as on all other ranks."""
+
+    def __set_name__(self, _: type, name: str) -> None:
+        self._name = name
+
+    def __get__(self, array: TiledArray | None, _: type) -> Any:
+        if array is None:
+            return self
+        vars(array)["_decide"]()
+        return vars(array)[self._name]
+
+
 class TiledArray(NoValue, Collective):
     """The part of GlobalArray that the algorithms work on. GlobalArray lies above them, and has them as its methods."""
 
     made_as: ClassVar[type[TiledArray]]  # The class of every array, which global_array.py sets.
     _advice = "read it first, with a[...] or np.asarray(a)"
     __iter__ = __reversed__ = NoValue._refuse
+    _segment, _tiling = cast(segment.Segment, _Undecided()), cast(Tiling, _Undecided())
 
     def __init__(self, memory: segment.Segment, dtype: np.dtype[Any], tiling: Tiling, owners: Sequence[int]) -> None:
         self._segment, self._dtype, self._tiling, self._owners = memory, dtype, tiling, owners
-        self._write_blocks = 0  # Open blocks of local_tiles() in which any rank may write.
+        self._write_blocks: list[list[int]] = []  # The workers of each open block in which any rank may write.
         vars(self)["__array_ufunc__"] = None  # Ufuncs ask the class. np.ma asks here, or else fetches the whole array.
 
     @property
@@ -232,12 +247,18 @@ class TiledArray(NoValue, Collective):
                     tiles.append((region, tile))
             return tiles
 
-        with joint_block(self._name, self._owners, open_tiles, write) as (tiles, is_written):
-            self._write_blocks += is_written
+        with joint_block(self._name, self._owners, open_tiles, write) as (tiles, writers):
+            outer = self._write_blocks
             try:
+                self._write_blocks = [*outer, writers] if writers else outer
                 yield tiles
             finally:
-                self._write_blocks -= is_written
+                self._write_blocks = outer
+
+    @property
+    def _workers(self) -> list[int]:
+        """The rank to which each holder's work goes. In a block that writes, no other sees the stores to its tiles."""
+        return self._write_blocks[0] if self._write_blocks else list(self._owners)
 
     @refused_together
     def fill(self, value: complex) -> None:
@@ -267,7 +288,7 @@ class TiledArray(NoValue, Collective):
     def _share_out(self, description: tuple[Any, ...] | None, work: Callable[[int], Any],
                    dtype: np.dtype[Any] | None = None, **options: Any) -> Any:
         """Calls work(holder) for each holder of tiles, as sharing.share_out does."""
-        return sharing.share_out(len(self._owners), work, owners=self._owners, dtype=dtype, **options,
+        return sharing.share_out(len(self._owners), work, owners=self._workers, dtype=dtype, **options,
                                  description=description and (description, f"the global array {self._name}"))
 
     @refused_together
@@ -299,17 +320,24 @@ class TiledArray(NoValue, Collective):
             if not is_refused:
                 unused.forget(self._segment)
 
-    def _swapping_memory(self, other: TiledArray) -> Callable[[], None]:
-        """What does that, however often it is called. Blueprint.begun() must have allowed it."""
+    def _swapping_memory(self, other: TiledArray) -> sharing.Step:
+        """The step that does so. Blueprint.begun() must have allowed it."""
         mine, its = ({"_segment": array._segment, "_tiling": array._tiling} for array in (self, other))
         name = self._segment.name
 
-        def swap() -> None:
-            vars(self).update(its)
-            vars(other).update(mine)
-            if name:
-                self._segment.name, other._segment.name = name, None
-        return swap
+        def prepare(is_done: Callable[[], bool]) -> Callable[[], None]:
+            def decide() -> None:
+                if (swaps := is_done()) and name:
+                    other_memory.name, own_memory.name = name, None
+                vars(other).update(mine if swaps else its)
+                vars(self).update(its if swaps else mine, _decide=None)
+
+            vars(self)["_decide"] = decide
+            del self._segment, self._tiling
+            return decide
+
+        own_memory, other_memory = self._segment, other._segment
+        return prepare
 
     def _for_a_moment(self) -> Any:
         """A block that frees this array, unless it is so small that the next call had better find its memory."""
