@@ -226,5 +226,44 @@ TEST_F(TaskWithoutRoom, MayBeLeftToAnotherRankIfItsOwnIsUnwatched) {
   });
 }
 
+// The first run's two terms count. The second makes them in the other order, and so adds nothing before it is told.
+// The third would find all well.
+TEST(TaskThatWasSeenToDiffer, FailsItsPoolWhateverItsRankDoesNext) {
+  for (const bool is_watched : {true, false})
+    for (const bool dies : {true, false}) {
+      Job job({5, 1});
+      const ferry_segment output = job.allocate(8);
+      (is_watched ? begin : begin_unwatched)(job, output, 1);
+      const auto run = [=](int first) {
+        const ferry_status status = add({output, first, 0}, 1);
+        return status == FERRY_OK ? add({output, 7 - first, 0}, 1) : status;
+      };
+      job.on(1, [=] {
+        EXPECT_TRUE(next());
+        EXPECT_OK(run(3));
+        EXPECT_OK(patiently(ferry_fence));
+      });
+      job.crash_rank(1);
+      for (const int rank : {2, 3, 4})
+        job.start(rank, [=] {
+          while (ask() == FERRY_OK && task >= 0) EXPECT_OK(run(3));
+          EXPECT_STATUS(end(), FERRY_ERR_TASK);
+          EXPECT_THAT(ferry_last_error(), testing::HasSubstr("task 0 did not make the same accumulates"));
+        });
+      job.on(0, [=] {
+        EXPECT_TRUE(next());
+        EXPECT_STATUS(run(4), FERRY_ERR_TASK);
+      });
+      if (dies)
+        job.crash_rank(0);
+      else
+        job.on(0, [] {
+          EXPECT_OK(ferry_tasks_give_back(pool));
+          EXPECT_STATUS(end(), FERRY_ERR_TASK);
+        });
+      for (const int rank : {2, 3, 4}) job.finish(rank);
+    }
+}
+
 }  // namespace
 }  // namespace ferry::test::tasks

@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "faults/task_steps.h"
+#include "support/scattered.h"
 
 namespace ferry::test::tasks {
 namespace {
@@ -227,6 +228,36 @@ TEST_P(TaskInAPause, LosesNoAccumulateThatTimesOutIfItsRankIsUnwatched) {
   });
   job.resume(1);
   expect_end(job, sum, 1000 + calls, 0);
+}
+
+// Rank 3's cell is a visitor, so its task must wait for its first 256 shares. Each scatter has three.
+TEST(VisitingTask, HasAllOfAScatterAcceptedThatTimesOutHalfway) {
+  for (const int later_calls : {0, 1}) {
+    Job job({4, 1, {"FERRY_TALLIES=1", "FERRY_LEASE=10min", "FERRY_EXPEL=1h", "FERRY_TIMEOUT=1s"}});
+    const ferry_segment output = job.allocate(8);
+    begin_unwatched(job, output);
+    job.on(3, [] { EXPECT_TRUE(next()); });
+    job.pause_node(2);
+    const auto scatter = [=] {
+      Scattered<int64_t> ones;
+      for (const int rank : {0, 1, 2}) ones.add(rank, 0, 1);
+      return ferry_scatter_accumulate(ones.in(output), ones.values.data(), FERRY_INT64, nullptr);
+    };
+    const int64_t calls = job.on(3, [=] {
+      int64_t accepted = 0;
+      ferry_status status;
+      while ((status = scatter()) == FERRY_OK || status == FERRY_ERR_TIMEOUT) ++accepted;
+      EXPECT_STATUS(status, FERRY_ERR_UNREACHABLE);
+      return accepted;
+    });
+    job.resume(2);
+    job.on(3, [=] { EXPECT_OK(later_calls > 0 ? patiently(scatter) : FERRY_OK); });
+    job.on_all([=] {
+      EXPECT_FALSE(next());
+      EXPECT_OK(end());
+      for (const int rank : {0, 1, 2}) EXPECT_EQ(get({output, rank, 0}), uint64_t(calls + later_calls));
+    });
+  }
 }
 
 TEST(TaskWithoutOutputs, RunsOnceThoughAGetTimesOut) {

@@ -127,18 +127,23 @@ Status add_for_task(Pool& pool, PartialSums* sums, const Write& write, const Pat
 }
 
 // Each share is an accumulate of the task, with receipts of its own. So another run completes a call that is cut short.
-// A task's accumulate that times out is refused only if there is no memory to defer it.
-Status add_all_for_task(Pool& pool, const char* call, std::span<const Share> shares, const Action& model,
-                        const Scale& scale, PartialSums* sums) {
+// Any share may have to wait for earlier ones (Attempt::move_window). If that times out, the rest is accepted and kept.
+Status add_all_for_task(Pool& pool, const char* call, ByTarget& sorted, const Action& model, const Scale& scale,
+                        PartialSums* sums) {
   Status all = FERRY_OK;
   Repeats repeats(Repeats::in_a_task);
-  for (auto share = shares.begin(); share != shares.end();) {
-    const Status status = add_for_task(pool, sums, {share->target.shard, model, scale}, share->patch);
+  for (std::size_t next = 0; next < sorted.shares().size();) {
+    const Share& share = sorted.shares()[next];
+    const Status status = add_for_task(pool, sums, {share.target.shard, model, scale}, share.patch);
     if (status == FERRY_OK || status == FERRY_ERR_TIMEOUT) {
-      all = worse(all, status), ++share;
+      all = worse(all, status), ++next;
       continue;
     }
-    if (share == shares.begin() || (status != FERRY_ERR_UNREACHABLE && status != FERRY_ERR_NO_MEMORY)) return status;
+    if (next == 0 || (status != FERRY_ERR_UNREACHABLE && status != FERRY_ERR_NO_MEMORY)) return status;
+    if (status == FERRY_ERR_UNREACHABLE) {
+      pool.add_later({std::move(sorted), next, model, scale, sums});
+      return explain(FERRY_ERR_TIMEOUT, "the task's earlier writes are stuck");
+    }
     report(call, status);
     if (repeats.go_on(status)) continue;
     pool.spoil_run();
@@ -162,7 +167,7 @@ Status scatter_accumulate(const char* call, const ferry_addresses& to, const voi
       const Action model = describe_accumulate(client, *own.segment, type, reduction);
       PartialSums* const sums = partial_sums_for(*own.segment, type);
       if (own.segment->in_pool)
-        return add_all_for_task(*client.pool, call, sorted.shares(), model, scale_of(type, scale), sums);
+        return add_all_for_task(*client.pool, call, sorted, model, scale_of(type, scale), sums);
       return write_all(client, sorted.shares(), model, scale_of(type, scale), sums);
     });
   });

@@ -32,7 +32,7 @@ class ByTarget {
   void for_each_element(Visit visit);
 
   const std::size_t bytes_;
-  const std::vector<int> ranks_;   // Of each element. A gather may store over the caller's.
+  std::vector<int> ranks_;         // Of each element. A gather may store over the caller's.
   std::vector<std::size_t> next_;  // For each rank, where its next element lies among the pieces.
   std::unique_ptr<ferry_piece[]> pieces_;
   std::unique_ptr<std::byte[]> copy_;

@@ -60,7 +60,7 @@ Attempt::Attempt(const Attachment& attachment, Rma& rma, std::optional<Receipt> 
 // A call that is refused for now will be made again, and must then get the same numbers. One that is refused for good
 // uses its numbers up, since an earlier run may have reached the target before it was lost.
 Status Attempt::accumulate(PartialSums* sums, const Write& write, const Patch& given) {
-  if (differs_) return FERRY_ERR_TASK;
+  if (differs_ || is_spoilt_) return FERRY_ERR_TASK;
   std::optional<CanonicalPatch> canonical;
   const Patch& patch = has_receipts_ && !given.is_one_row() ? canonical.emplace(given).patch() : given;
   Write numbered = write;

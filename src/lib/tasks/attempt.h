@@ -43,10 +43,11 @@ class Attempt {
   // A call that times out is accepted if at all possible, as ferry.h promises.
   Status accumulate(PartialSums* sums, const Write& write, const Patch& patch);
 
-  void spoil() { differs_ = true; }  // It lacks an accumulate that it cannot make later.
+  void spoil() { is_spoilt_ = true; }  // It lacks an accumulate that it cannot make later.
+  bool differs() const { return differs_; }
 
   // At the end of the task: whether it has made every accumulate that an earlier run left a receipt for.
-  bool matches_earlier_runs() const { return !differs_ && counted_.end() <= last_.end(); }
+  bool matches_earlier_runs() const { return !differs_ && !is_spoilt_ && counted_.end() <= last_.end(); }
 
  private:
   Status issue(PartialSums* sums, Write& write, const Patch& patch);
@@ -68,7 +69,7 @@ class Attempt {
   const Counted counted_;
   Receipt last_;                // Of the latest piece, but with the present window.
   std::uint64_t next_try_ = 0;  // The window stays where it is until this part.
-  bool differs_ = false;
+  bool differs_ = false, is_spoilt_ = false;
 };
 
 }  // namespace ferry

@@ -106,13 +106,41 @@ Status Pool::accumulate(PartialSums* sums, const Write& write, const Patch& patc
     return explain(FERRY_ERR_STATE, "the segment is an output of a pool, and this thread has no task");
   if (is_marked()) [[unlikely]]
     return elaborate(explain(FERRY_ERR_TASK, "a call of this rank has failed while the pool was open"), kHowToUnwatch);
-  const Status status = me->attempt->accumulate(sums, write, patch);
-  if (status != FERRY_ERR_TASK) return status;
-  return explain(status,
-                 "task " + std::to_string(me->held.value.task()) + " adds to other places than when it was last run");
+  if (const Status status = add_rest(*me)) return status;
+  return add(*me, sums, write, patch);
 }
 
-void Pool::spoil_run() { find_worker()->attempt->spoil(); }
+Status Pool::add(Worker& me, PartialSums* sums, const Write& write, const Patch& patch) {
+  const Status status = me.attempt->accumulate(sums, write, patch);
+  if (status != FERRY_ERR_TASK) return status;
+  if (const Status recorded = me.attempt->differs() ? record_difference(me) : FERRY_OK) return recorded;
+  return explain(status,
+                 "task " + std::to_string(me.held.value.task()) + " adds to other places than when it was last run");
+}
+
+Status Pool::add_rest(Worker& me) {
+  if (!me.rest) return FERRY_OK;
+  auto& [sorted, next, model, scale, sums] = *me.rest;
+  Status status = FERRY_OK;
+  for (; status == FERRY_OK && next < sorted.shares().size(); ++next) {
+    const auto& [target, patch] = sorted.shares()[next];
+    status = add(me, sums, {target.shard, model, scale}, patch);
+    if (status == FERRY_ERR_UNREACHABLE || status == FERRY_ERR_NO_MEMORY) return status;
+    if (status == FERRY_ERR_TIMEOUT) status = FERRY_OK;
+  }
+  me.rest.reset();
+  return status;
+}
+
+// Before the program hears of it, since it may then exit. The next run would find this one's stray parts counted, and
+// see nothing amiss.
+Status Pool::record_difference(Worker& me) {
+  me.held.value.differs = true;
+  Status status = ledger_.record(me.held.cell, me.held.value);  // Unlike the store, it waits behind no other write.
+  if (status == FERRY_OK) status = ledger_.store(me.held.cell, me.held.value, me.pending);
+  if (status == FERRY_ERR_TIMEOUT) return explain(FERRY_ERR_UNREACHABLE, "the pool's counter does not answer");
+  return status == FERRY_ERR_LOST ? FERRY_OK : status;
+}
 
 Status Pool::next(std::int64_t& task) {
   if (is_marked()) give_back();
@@ -289,7 +317,11 @@ Status Pool::keep_warnings(Status fenced) {
 // A loop ends on any status but FERRY_OK, so warnings are kept for the end of the pool.
 // Nothing says whose a deferred write is, so that takes a fence.
 Status Pool::finish(Worker& me) {
+  const Status rest = add_rest(me);
+  if (rest != FERRY_OK && rest != FERRY_ERR_TASK && rest != FERRY_ERR_LOST) return rest;
+  if (const Status status = rest == FERRY_ERR_LOST ? keep_warnings(rest) : FERRY_OK) return status;
   const bool is_whole = me.attempt->matches_earlier_runs();
+  if (const Status status = is_whole ? FERRY_OK : record_difference(me)) return status;
   if (is_whole && me.may_run_ahead && rma_.deferred.is_empty()) return leave_open(me);
   Status fenced;
   {
@@ -300,8 +332,7 @@ Status Pool::finish(Worker& me) {
   if (const Status status = keep_warnings(fenced)) return status;
   if (is_whole && has_sums_in_flight(me)) return leave_open(me);
   const std::lock_guard lock(mutex_);
-  me.held.value.differs = !is_whole;
-  me.step = may_claim() && !me.held.value.differs && inherited_.empty() ? Worker::claiming : Worker::releasing;
+  me.step = may_claim() && is_whole && inherited_.empty() ? Worker::claiming : Worker::releasing;
   return FERRY_OK;
 }
 
@@ -332,8 +363,20 @@ void Pool::give_back(Worker& me) {
     // A meeting finds it all the same.
   }
   rma_.requests.abandon(me.pending.request);
+  stopped_ |= me.held.value.differs;
   gave_back_ = true;
   retire(me);
+}
+
+// The store returns only once it is durable. A ledger that is lost fails the pool anyway.
+Status Pool::record_given_back(const HeldTask& held) try {
+  if (!held.value.differs) return FERRY_OK;
+  Resumable swap;
+  const Status status = ledger_.store(held.cell, held.value, swap);
+  rma_.requests.abandon(swap.request);
+  return status == FERRY_ERR_LOST ? FERRY_OK : status;
+} catch (const std::bad_alloc&) {
+  return explain(FERRY_ERR_UNREACHABLE, "no heap is left");
 }
 
 void Pool::retire(Worker& me) {
@@ -408,12 +451,13 @@ Status Pool::await_work(std::unique_lock<std::mutex>& lock) {
 Status Pool::meet(std::unique_lock<std::mutex>& lock) {
   const Meetings::Report mine{!leaving_, stopped_, gave_back_, watch_.failure(), watch_.failed_call(),
                               claimed_,  retaken_};
-  given_back_.clear();
   Rounds rounds(attachment_, rma_, history_, plan_.hidden->team, kMeetingSignature);
   std::span<const HeldTask> share;
   meeting_ = true;
   lock.unlock();
-  Status status = close_all(left_open_);
+  Status status = FERRY_OK;
+  while (!given_back_.empty() && (status = record_given_back(given_back_.front())) == FERRY_OK) given_back_.pop_front();
+  if (status == FERRY_OK) status = close_all(left_open_);
   if (inexact_) rounds.warn(FERRY_ERR_INEXACT);  // This rank may fail before the end, with no survey to come.
   if (status == FERRY_OK) status = rounds.begin();
   const Instant entered = Clock::now();

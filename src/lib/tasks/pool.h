@@ -19,6 +19,7 @@
 #include <condition_variable>
 #include <list>
 
+#include "lib/rma/by_target.h"
 #include "lib/tasks/attempt.h"
 #include "lib/tasks/meeting.h"
 #include "lib/tasks/open_tasks.h"
@@ -50,6 +51,15 @@ class Pool {
     std::uint32_t failures;  // When this process entered the pool. Any later ones are for its end to report.
   };
 
+  // A scatter of which the shares from `next` on have yet to be added.
+  struct Scatter {
+    ByTarget sorted;
+    std::size_t next;
+    Action model;
+    Scale scale;
+    PartialSums* sums;
+  };
+
   // It follows the last round of the collective that begins the pool, so it needs no heap.
   Pool(const Attachment& attachment, Rma& rma, CollectiveHistory& history, Entrance& entrance, Watch& watch, Plan plan,
        Meetings::Room room);
@@ -65,7 +75,9 @@ class Pool {
   Status next(std::int64_t& task);
   Status give_back();
   Status accumulate(PartialSums* sums, const Write& write, const Patch& patch);
-  void spoil_run();  // As Attempt::spoil, for a thread that has a task.
+  // These two are for a thread that has a task. It adds the rest before its next accumulate, or the task's end.
+  void add_later(Scatter rest) { find_worker()->rest.emplace(std::move(rest)); }
+  void spoil_run() { find_worker()->attempt->spoil(); }
 
   Status unwatch();
   void run_ahead(std::uint32_t depth) { depth_ = depth; }
@@ -102,6 +114,7 @@ class Pool {
     Cover cover = Cover::ordinary;  // Of its task's sums.
     bool may_run_ahead = false;  // Of its task. A repeat never does, so a task is blamed at most once for a later one.
     std::optional<Attempt> attempt;
+    std::optional<Scatter> rest;
     Resumable pending;
     Resting::Lap lap;
     Ledger::Gathering receipts;
@@ -112,6 +125,9 @@ class Pool {
 
   static Worker* find_worker();
   bool is_marked() const { return watch_.failure() != FERRY_OK; }
+  Status add(Worker& me, PartialSums* sums, const Write& write, const Patch& patch);
+  Status add_rest(Worker& me);
+  Status record_difference(Worker& me);
   Status advance(Worker& me);
   Status enrol(Worker& me);
   Status claim(Worker& me);
@@ -123,6 +139,7 @@ class Pool {
   Status release(Worker& me);
   void start_attempt(Worker& me, Counted counted, Cover cover);
   Status keep_warnings(Status fenced);
+  Status record_given_back(const HeldTask& held);
   // These are in pool_ahead.cpp.
   Status leave_open(Worker& me);
   bool has_sums_in_flight(const Worker& me);
@@ -157,7 +174,7 @@ class Pool {
   std::list<Worker> workers_;  // But each belongs to its thread. The rank meets the others only when there is none.
   bool has_hired_ = false, own_cell_taken_ = false, is_out_of_cells_ = false;
   bool threads_take_turns_ = false;         // With this rank's cells, since running ahead has used up the others.
-  std::list<HeldTask> given_back_;          // Since the last meeting.
+  std::list<HeldTask> given_back_;          // Since the last meeting. It is the meeting's, while there is one.
   std::list<HeldTask> inherited_;           // What this rank's earlier processes left unfinished.
   std::list<HeldTask> spare_;               // Cells of this rank that hold no task.
   std::span<const HeldTask> share_;         // What a meeting has given this rank to run again.
