@@ -59,6 +59,8 @@ Each page has the argument. Users find these under [what is not promised](../../
 
 ## Mended, in whole or as far as the page says
 
+- [A pause failed a pool with scatters](pause_fails_pool_with_scatters.md)
+- [A pool vouched for its sums after it had seen a run differ](pool_forgets_run_that_differed.md)
 - [ferry_abandon waited when the rank had no mappings left](abandon_waits_without_mappings.md)
 - [Giving up a get aborted its rank under `ulimit -d`](abandoned_get_aborts_rank.md)
 - [A get that was given up wiped the data of another](abandoned_get_wipes_buffer.md)

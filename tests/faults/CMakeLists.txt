@@ -30,6 +30,13 @@ add_test(NAME faults.pools_with_visitors
          COMMAND faults_test --gtest_filter=PoolOnNodes.*Die*:Pool.ReceiptsSurvive*:Pool.Threads*:Newcomer.*Load*)
 set_tests_properties(faults.pools_with_visitors PROPERTIES TIMEOUT 600 PROCESSORS 2
                      ENVIRONMENT "FERRY_TALLIES=2;FERRY_LANES=1")
+# And their pauses, errors and deaths, with every task but rank 0's a visitor.
+function(add_visitors_test name filter)
+  add_test(NAME faults.visitors.${name} COMMAND faults_test --gtest_filter=${filter})
+  set_tests_properties(faults.visitors.${name} PROPERTIES TIMEOUT 600 PROCESSORS 2 ENVIRONMENT FERRY_TALLIES=1)
+endfunction()
+add_visitors_test(pauses TasksInAPause.*:ATaskBehindAStuckPut.*:TaskBehindAStoppedRank.*:RunningAhead.*)
+add_visitors_test(errors *AMarkedRank*:TaskWith*:TaskThat*:*RunsOfATask*:*PoolOfShapes*)
 
 find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
 add_test(NAME faults.stalled_connections COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/stalled_connections.py
