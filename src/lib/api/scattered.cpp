@@ -166,8 +166,7 @@ Status scatter_accumulate(const char* call, const ferry_addresses& to, const voi
       sorted.copy_in(from);
       const Action model = describe_accumulate(client, *own.segment, type, reduction);
       PartialSums* const sums = partial_sums_for(*own.segment, type);
-      if (own.segment->in_pool)
-        return add_all_for_task(*client.pool, call, sorted, model, scale_of(type, scale), sums);
+      if (own.segment->in_pool) return add_all_for_task(*client.pool, call, sorted, model, scale_of(type, scale), sums);
       return write_all(client, sorted.shares(), model, scale_of(type, scale), sums);
     });
   });
