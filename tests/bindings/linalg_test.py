@@ -72,6 +72,9 @@ class LinearAlgebra(unittest.TestCase):
                 "la.cholesky(ferry.zeros((0, 0)))": np.zeros((0, 0)), "np.linalg.cholesky(a)": np.linalg.cholesky(x),
                 "la.solve(ferry.zeros((0, 0)), [], assume_a='pos')": np.zeros(0),
                 "la.solve_triangular(a, np.ones((4, 0)))": np.zeros((4, 0)),
+                "la.cho_solve((la.cholesky(a, True, True, False), True), a, check_finite=False)": np.eye(4),
+                "la.solve_triangular(a, np.triu(x), overwrite_b=True, check_finite=False)": np.eye(4),
+                "la.solve(a, a, False, True, True, False, 'pos', True)": np.eye(4),
                 "la.solve(a, a, assume_a='pos')": np.eye(4), "la.cholesky(a)": scipy.linalg.cholesky(x)}.items():
             for body in "r = {}", IN_A_BLOCK:
                 found = self.answer_of(job, "a = ferry.array(x, tile=(2, 2), present=np.eye(2))\n" + body.format(code)
@@ -104,6 +107,23 @@ class LinearAlgebra(unittest.TestCase):
                 self.assertLessEqual(np.linalg.norm(residuals, axis=0).max(),
                                      1.1 * max(eps**0.5 * abs(values).max(), 200 * eps * norm))
         self.assertEqual(len(job.ranks), 2)
+
+    def test_no_excited_state_passes_for_the_lowest(self):
+        numbers, job = np.random.default_rng(SEED), self.start(2)
+        ramp, band = np.diag(np.arange(1.0, 41)), -np.eye(200, k=1) - np.eye(200, k=-1)
+        states, bottom = np.linalg.qr(some_matrix(numbers, (40, 40), "D"))[0], scipy.linalg.eigvalsh(band)[0]
+        mixed, fourfold = (states @ levels @ states.conj().T for levels in (ramp, (ramp - 1) // 4))
+        for name, (matrix, k, guess) in {
+                "an excited state": (mixed, 1, states[:, 1]), "more of them than k": (mixed, 1, states[:, 1:6]),
+                "more missed than spares": (fourfold, 4, states[:, 4:8]),
+                "a level above a band": (scipy.linalg.block_diag(bottom + 0.003, band).astype("f"), 1, None),
+                "a high diagonal": (scipy.linalg.block_diag(ramp, 1000 * np.eye(2) - 500).astype("f"), 1, None),
+        }.items():
+            with self.subTest(name):
+                values = self.answer_of(job, "answer = la.lowest_eigenpairs(ferry.array(A), k, guess=guess)[0]",
+                                        A=matrix, k=k, guess=guess)
+                expected = scipy.linalg.eigvalsh(matrix.astype(complex))
+                assert_allclose(values, expected[:k], atol=1000 * np.finfo(matrix.dtype).eps * abs(expected).max())
 
     def test_a_crash_anywhere_changes_no_bit(self):
         numbers = np.random.default_rng(SEED)

@@ -20,6 +20,8 @@ from .tiled_array import Blueprint
 
 BLOCKS = 5  # In the basis, before it shrinks to two: the best vectors, and those of the step before.
 ROUNDING = 200  # No residual need be smaller than so many roundings of the operator's norm.
+SETTLED = 0.01  # A spare pair's residual, over its height above the last wanted value. It bounds what lies below that.
+DOUBLE = float(np.finfo(float).eps)
 NOT_HERMITIAN, NOT_FINITE = 1, 2
 
 
@@ -30,22 +32,24 @@ def complaint(verdict: int) -> Exception:
 def lowest(tasks: Tasks, apply: Callable[[Any], Any], diagonal: Any, guess: Any, count: int, dtype: np.dtype[Any],
            tolerance: float, most_steps: int) -> tuple[Any, Any]:
     """`diagonal` is a real global array of one column. The values, and the vectors as columns."""
-    width = min(count + max(2, count // 4), len(diagonal))  # The spare ones hasten the last that is wanted.
+    # A guess may hold excited states, which have no residual. So it takes no random vector's place.
+    guesses, spares = 0 if guess is None else guess.shape[1], max(2, count // 4)
+    width, tested = min(count + guesses + spares, len(diagonal)), count + guesses + 1
     least = float(diagonal.min())
     basis, images, previous = None, None, np.eye(width, dtype=dtype)
-    new = _random(diagonal, width, dtype, least, float((diagonal - least).mean(dtype=float)) / 100 or 1)
+    new = _random((len(diagonal), min(count + spares, width)), dtype, seed=0)
     new = new if guess is None else _joined(new, guess)
-    unit, scale, worst, allowed = None, 0.0, np.inf, 0.0
+    unit, scale, excess, worst = 0.0, 0.0, np.inf, [np.inf] * 2
     for step in range(most_steps):
         if (new := _orthonormal(tasks, new, basis)) is None:
             break
         image = apply(new)
-        if unit is None:  # The operator is divided by this, so that no square leaves the type's range.
+        if not unit:  # The operator is divided by this, so that no square leaves the type's range.
             unit = float(np.ldexp(0.5, np.frexp(abs(image).max())[1]))
             diagonal = (diagonal - least) / unit
         basis, images = _joined(basis, new), _joined(images, image / unit)
         if basis.shape[1] < width:  # The first vectors were nearly dependent.
-            new = _random(diagonal, width, dtype, seed=1 + step)
+            new = _random((len(diagonal), width), dtype, seed=1 + step)
             continue
         small = tasks.on_one_rank(functools.partial(_ritz, _overlaps(basis, images), previous, width),
                                   (basis.shape[1] + 1, 2 * width + 1), dtype)
@@ -54,10 +58,12 @@ def lowest(tasks: Tasks, apply: Callable[[Any], Any], diagonal: Any, guess: Any,
         residuals = arithmetic.elementwise(lambda image, x, value: image - x * value,
                                            _mixed(images, rotation[:, :width]), vectors, values, like=vectors)
         norms = np.linalg.norm(residuals, axis=0).get()
-        worst = float(norms[:count].max())
-        allowed = max(tolerance * float(abs(values[:count]).max()), ROUNDING * float(np.finfo(dtype).eps) * scale)
-        if worst <= allowed:
-            return values[:count] * values.dtype.type(unit), _mixed(basis, rotation[:, :count])
+        allowed, finest = _limits(values[:tested], count, tolerance, scale)
+        excess = float((norms[:tested] / allowed).max())
+        worst.append(float(norms[:tested].max()))
+        # A lower state that the vectors barely hold shows only once the rest of the residual has gone.
+        if excess <= 1 and not finest < worst[-1] < worst[-3] / 2:
+            break
         previous = rotation[:, :width]
         if basis.shape[1] + width > BLOCKS * width:
             basis, images = _mixed(basis, rotation), _mixed(images, rotation)
@@ -66,8 +72,21 @@ def lowest(tasks: Tasks, apply: Callable[[Any], Any], diagonal: Any, guess: Any,
         shifts = np.maximum(abs(values - least / unit), norms).clip(np.finfo(dtype).tiny)
         new = arithmetic.elementwise(lambda x, d, shift: x * (shift / (d + shift)), residuals, diagonal, shifts,
                                      like=residuals)
-    raise np.linalg.LinAlgError(f"the eigenpairs have not converged: a residual is {worst / (allowed or 1):.3g} times "
-                                "too large. Raise `maxiter` or `tol`, or pass a `guess`")
+    if not excess <= 1:
+        raise np.linalg.LinAlgError(f"the eigenpairs have not converged: a residual is {excess:.3g} times too large. "
+                                    "Raise `maxiter` or `tol`")
+    return values[:count] * values.dtype.type(unit), _mixed(vectors, np.eye(width, count, dtype=dtype))
+
+
+def _limits(values: Any, count: int, tolerance: float, scale: float) -> tuple[Any, float]:
+    """The residual that each pair may have, and the one below which nothing is to be gained. A small residual shows
+    only that a value is some eigenvalue. So no spare pair may still be on its way below the wanted ones."""
+    size = float(abs(values[:count]).max())
+    rounding = max(ROUNDING * float(np.finfo(values.dtype).eps) * scale, float(np.finfo(values.dtype).tiny))
+    wanted, finest = max(tolerance * size, rounding), max(DOUBLE**0.5 * size, ROUNDING * DOUBLE * scale)
+    of_tie = min(wanted, max(wanted / 10, rounding, finest))
+    spare = np.maximum(SETTLED * (values[count:].astype(float) - float(values[count - 1])), of_tie)
+    return np.concatenate([np.full(count, wanted), spare]), finest
 
 
 def tall(shape: tuple[int, int]) -> tuple[int, int]:
@@ -75,17 +94,12 @@ def tall(shape: tuple[int, int]) -> tuple[int, int]:
     return max(1, -(-shape[0] // job.size())), max(1, shape[1])
 
 
-def _random(diagonal: Any, width: int, dtype: Any, least: float = 0, spread: float = np.inf,
-            seed: int = 0) -> Any:
-    """No symmetry hides an eigenvector from random vectors. They lean to the diagonal's elements that lie within
-    `spread` of the least."""
-    shape = len(diagonal), width
+def _random(shape: tuple[int, int], dtype: Any, seed: int) -> Any:
+    """No symmetry hides an eigenvector from random vectors."""
+    def values_of(block: Block) -> Any:
+        return np.random.default_rng([seed, *(side.start for side in block)]).normal(size=lengths_of(block))
 
-    def values_of(block: Block, source: Any) -> Any:
-        numbers = np.random.default_rng([seed, *(side.start for side in block)]).normal(size=lengths_of(block))
-        return numbers / (1 + (source.get((block[0], ...)).astype(float) - least) / spread)
-
-    return generated(("random",), Blueprint(shape, dtype, tile=tall(shape)), values_of, diagonal)
+    return generated(("random",), Blueprint(shape, dtype, tile=tall(shape)), values_of)
 
 
 def _joined(old: Any, new: Any) -> Any:

@@ -2,6 +2,7 @@
 
 The calls and their arguments are SciPy's, which the factorisation and the solves need. A matrix is a global array. A
 right-hand side may also be a local array that is the same on every rank. Results are global arrays.
+`overwrite_a`, `overwrite_b` and `check_finite=False` only permit a short cut, which is never taken.
 """
 
 from __future__ import annotations
@@ -27,7 +28,7 @@ _TRANS = {0: 0, 1: 1, 2: 2, "N": 0, "T": 1, "C": 2}
 
 @after_the_work
 @refused_together
-def cholesky(a: GlobalArray, lower: bool = False) -> Any:
+def cholesky(a: GlobalArray, lower: bool = False, overwrite_a: bool = False, check_finite: bool = True) -> Any:
     """The upper triangle U with a = U^H U, or the `lower` one L with a = L L^H. Only that triangle of `a` is read.
     If it is not positive definite, every rank gets numpy.linalg.LinAlgError."""
     return triangles.cholesky(_square(a), _type_for(a), bool(lower))
@@ -36,7 +37,7 @@ def cholesky(a: GlobalArray, lower: bool = False) -> Any:
 @after_the_work
 @refused_together
 def solve_triangular(a: GlobalArray, b: Any, trans: int | str = 0, lower: bool = False,
-                     unit_diagonal: bool = False) -> Any:
+                     unit_diagonal: bool = False, overwrite_b: bool = False, check_finite: bool = True) -> Any:
     """The x of a x = b, for a vector or a matrix `b`. With `trans` "T" or "C", a^T or a^H stands for `a`."""
     if trans not in _TRANS:
         raise ValueError(f"`trans` is 0, 1, 2, 'N', 'T' or 'C', and not {trans!r}")
@@ -45,7 +46,8 @@ def solve_triangular(a: GlobalArray, b: Any, trans: int | str = 0, lower: bool =
 
 @after_the_work
 @refused_together
-def cho_solve(c_and_lower: tuple[GlobalArray, bool], b: Any) -> Any:
+def cho_solve(c_and_lower: tuple[GlobalArray, bool], b: Any, overwrite_b: bool = False,
+              check_finite: bool = True) -> Any:
     """The x of a x = b, from the pair (cholesky(a, lower), lower)."""
     if not isinstance(c_and_lower, (tuple, list)) or len(c_and_lower) != 2:
         raise TypeError("cho_solve() takes a pair first: the factor, and whether it is the lower one")
@@ -55,11 +57,14 @@ def cho_solve(c_and_lower: tuple[GlobalArray, bool], b: Any) -> Any:
 
 @after_the_work
 @refused_together
-def solve(a: GlobalArray, b: Any, lower: bool = False, *, assume_a: str | None = None) -> Any:
+def solve(a: GlobalArray, b: Any, lower: bool = False, overwrite_a: bool = False, overwrite_b: bool = False,
+          check_finite: bool = True, assume_a: str | None = None, transposed: bool = False) -> Any:
     """The x of a x = b. Only a positive definite matrix can be solved for, so pass assume_a="pos"."""
     if assume_a not in ("pos", "positive definite"):
         raise ValueError("solve() needs assume_a='pos', and reads one triangle. For a triangular matrix, use "
                          "solve_triangular(); for any other, scipy.linalg.solve(a.get(), b) on one rank")
+    if transposed and _type_for(_square(a)).kind == "c":  # A real one is its own transpose.
+        raise ValueError("solve() takes no `transposed` for a complex matrix: pass a.conj()")
     return _solved("solve", a, b, bool(lower), [0, 2] if lower else [2, 0], needs_factor=True)
 
 
@@ -87,7 +92,8 @@ def lowest_eigenpairs(a: GlobalArray | Callable[[GlobalArray], Any], k: int = 1,
     `a` may be a collective function that multiplies a global array of columns by the matrix. Then pass the matrix's
     `diagonal`, or an estimate of it, which also gives the size and the type. `guess` has vectors to begin with.
     Each residual's norm ends below `tol` times the largest size of those values, or within rounding of the matrix's
-    norm. For doubles `tol` is 1.5e-8. Otherwise, after `maxiter` steps, every rank gets numpy.linalg.LinAlgError.
+    norm. For doubles `tol` is 1.5e-8. The next states are sought too, from random vectors, until they are seen to lie
+    higher. So even an exact guess takes steps. After `maxiter` steps every rank gets numpy.linalg.LinAlgError.
     """
     if callable(a) and diagonal is None:
         raise TypeError("with a function, pass the matrix's `diagonal`: np.ones(n) will do, but a true one is quicker")
