@@ -5,15 +5,6 @@ namespace {
 
 constexpr std::uint32_t kNoChannel = kMaxLanes + 1;  // An agent proves itself to such a caller, and hangs up.
 
-// A node that has been drained has no roles, however well it is.
-bool can_do_without(const View& view, NodeId node) {
-  if (!view.wants_ranks() || view.roles_of(node) > 0 || (view.is_vacating(node) && !view.is_leaving(node)))
-    return false;
-  for (NodeId other{0}; raw(other) < view.layout().nodes(); other = NodeId{raw(other) + 1})
-    if (view.node(other).is_busy() && view.are_apart(other, node)) return true;
-  return false;
-}
-
 }  // namespace
 
 Predecessor::Fate Predecessor::call(const View& view, NodeId node, const Secret& secret) {

@@ -13,6 +13,15 @@
 
 namespace ferry {
 
+// A node that has been drained or is slow has no roles, though it lives.
+inline bool can_do_without(const View& view, NodeId node) {
+  const bool has_shed = view.node(node).is_slow || (view.is_vacating(node) && !view.is_leaving(node));
+  if (!view.wants_ranks() || view.roles_of(node) > 0 || has_shed) return false;
+  for (NodeId other{0}; raw(other) < view.layout().nodes(); other = NodeId{raw(other) + 1})
+    if (view.node(other).is_busy() && view.are_apart(other, node)) return true;
+  return false;
+}
+
 class Predecessor {
  public:
   enum class Fate { unknown, alive, gone, dispensable };

@@ -1,6 +1,7 @@
 // Stories of ranks that come back.
 #include "sim/returns.h"
 
+#include "launcher/predecessor.h"
 #include "sim/scenario.h"
 
 namespace ferry::sim {
@@ -158,6 +159,19 @@ TEST_P(Returning, ALauncherGivesUpItsPredecessorOnlyOnceNoShardNeedsIt) {
   job->crash(n2, false);
   await([&] { return job->view().roles_of(n2) == 0; });
   EXPECT_TRUE(View(job->view()).apply(exited));
+}
+
+TEST_P(Returning, ALauncherDoesNotTakeAPredecessorThatHasShedItsShardsForDead) {
+  begin();
+  run_round(Order::door);
+  job->crash(n2, false);
+  await([&] { return job->view().roles_of(n2) == 0; });
+  View view(job->view());
+  EXPECT_TRUE(can_do_without(view, n2));
+  const NodeInfo node = view.node(n2);
+  const Event lags{.kind = EventKind::lags, .author = n2, .incarnation = node.incarnation, .epoch = node.verdicts};
+  ASSERT_TRUE(view.apply(lags));
+  EXPECT_FALSE(can_do_without(view, n2));
 }
 
 }  // namespace
