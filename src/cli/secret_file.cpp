@@ -20,7 +20,7 @@ bool grants_strangers(const fs::path& path, mode_t rights) {
   constexpr unsigned kFromOthersToGroup = 3;
   struct stat status {};
   if (stat(path.c_str(), &status) != 0 || (status.st_mode & rights) != 0) return true;
-  return (status.st_mode & rights << kFromOthersToGroup) != 0 && !is_own_group(status.st_gid);
+  return (status.st_mode & rights << kFromOthersToGroup) != 0 && !is_of_own_group(path);
 }
 
 bool is_open_to_others(const std::string& path) {
@@ -38,7 +38,7 @@ bool is_open_to_others(const std::string& path) {
 
 std::string read_safe_secret(const std::string& path) {
   std::string digits = read_jobs_secret(path);
-  const std::string remedy = "make a new one with (umask 077; head -c 32 /dev/urandom >NEW-FILE)";
+  const std::string remedy = "make a new one with head -c 32 /dev/urandom | install -m600 /dev/stdin NEW-FILE";
   if (is_open_to_others(path))
     throw std::invalid_argument(
         fmt::format("other users can read or change the secret in {}; {}. In Kubernetes, give its volume defaultMode "

@@ -27,9 +27,10 @@ std::int64_t kind_of_disk(const std::string& path) {
 }
 
 // Whenever a pod with an `fsGroup` mounts a volume, Kubernetes opens every folder to that group, and sets S_ISGID.
-bool admits_strangers(const struct stat& folder) {
-  if ((folder.st_mode & S_IRWXO) != 0) return true;
-  return (folder.st_mode & S_IRWXG) != 0 && !((folder.st_mode & S_ISGID) != 0 && is_own_group(folder.st_gid));
+bool admits_strangers(const Fd& folder, mode_t mode) {
+  if ((mode & S_IRWXO) != 0) return true;
+  return (mode & S_IRWXG) != 0 &&
+         !((mode & S_ISGID) != 0 && is_of_own_group("/proc/self/fd/" + std::to_string(folder.get())));
 }
 
 class FolderPlace final : public MeetingPlace {
@@ -169,7 +170,8 @@ class FolderPlace final : public MeetingPlace {
       or_throw(-1, "the machines cannot meet in " + parent_ + " (--meet-in)");
     Fd folder(open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
     struct stat status;
-    if (!folder || fstat(folder.get(), &status) != 0 || status.st_uid != geteuid() || admits_strangers(status))
+    if (!folder || fstat(folder.get(), &status) != 0 || status.st_uid != geteuid() ||
+        admits_strangers(folder, status.st_mode))
       throw std::runtime_error(path_ + " is to hold the job's secret, so it must be a folder of yours that nobody " +
                                "else can enter; remove it, or choose another place with --meet-in");
     if ((status.st_mode & S_IRWXG) != 0) fchmod(folder.get(), S_IRWXU);  // Other pods may get that group later.

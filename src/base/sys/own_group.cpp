@@ -3,6 +3,8 @@
 #include <dlfcn.h>
 #include <grp.h>
 #include <pwd.h>
+#include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -52,9 +54,16 @@ bool is_first_group_of_another_user(gid_t group) {
   return user != nullptr;
 }
 
+bool may_have_acl(const std::filesystem::path& file) {
+  return getxattr(file.c_str(), "system.posix_acl_access", nullptr, 0) >= 0 || (errno != ENODATA && errno != ENOTSUP);
+}
+
 }  // namespace
 
-bool is_own_group(gid_t group) {
+bool is_of_own_group(const std::filesystem::path& file) {
+  struct stat status {};
+  if (stat(file.c_str(), &status) != 0 || may_have_acl(file)) return false;
+  const gid_t group = status.st_gid;
   static std::mutex mutex;
   const std::lock_guard lock(mutex);
   return (group == getegid() || group_member(group) != 0) && names_no_other_user(group) &&
