@@ -14,19 +14,14 @@ struct Options {
   std::string folder, patience = "0";
 };
 
-bool has_records(const fs::path& folder) {
-  return std::ranges::any_of(list_folder(folder), [&](const std::string& name) {
-    return name.starts_with(profile::kRecordPrefix) && is_regular_file(folder / name);
-  });
-}
-
 // The folder itself, or else the run in it whose ranks wrote last.
 fs::path find_run(const fs::path& folder) {
+  if (!inspect::names_of_records(folder).empty()) return folder;
   fs::path newest = folder;
   fs::file_time_type written = fs::file_time_type::min();
-  for (const std::string& run : has_records(folder) ? std::vector<std::string>() : list_folder(folder))
-    for (const std::string& name : list_folder(folder / run)) {
-      if (!name.starts_with(profile::kRecordPrefix) || last_write_time(folder / run / name) <= written) continue;
+  for (const std::string& run : list_folder(folder))
+    for (const std::string& name : inspect::names_of_records(folder / run)) {
+      if (last_write_time(folder / run / name) <= written) continue;
       written = last_write_time(folder / run / name);
       newest = folder / run;
     }

@@ -16,8 +16,7 @@ using profile::Record;
 
 JobProfile read_records(const std::filesystem::path& folder) {
   JobProfile job;
-  for (const std::string& name : list_folder(folder)) {
-    if (!name.starts_with(profile::kRecordPrefix)) continue;
+  for (const std::string& name : names_of_records(folder)) {
     std::optional<Record> record = Record::decode(contents_of(folder / name).value_or(""));
     if (record)
       job.records.push_back(std::move(*record));
@@ -61,6 +60,16 @@ void add_events(JobProfile& job) {
 }
 
 }  // namespace
+
+// As in rank-3.0. Ranks' logs and the parts of a save have the same prefix.
+std::vector<std::string> names_of_records(const std::filesystem::path& folder) {
+  std::vector<std::string> names = list_folder(folder);
+  std::erase_if(names, [](const std::string& name) {
+    return !name.starts_with(profile::kRecordPrefix) || std::ranges::count(name, '.') != 1 ||
+           name.find_first_not_of("0123456789.", profile::kRecordPrefix.size()) != std::string::npos;
+  });
+  return names;
+}
 
 JobProfile read_profile(const std::filesystem::path& folder, Duration patience) {
   JobProfile job = read_records(folder);

@@ -21,6 +21,7 @@ struct JobProfile {
   std::vector<Event> events;
 };
 
+std::vector<std::string> names_of_records(const std::filesystem::path& folder);
 // Throws std::invalid_argument if the folder has no record. Waits so long at most for the ranks' last ones.
 JobProfile read_profile(const std::filesystem::path& folder, Duration patience = {});
 std::string waited_for(profile::Cause cause, std::uint32_t whom);  // "node 2". Empty for what is no wait.

@@ -116,10 +116,13 @@ std::string prometheus_text(std::span<const Snapshot> jobs) {
           std::pair("unmirrored", copies.unmirrored)})
       out.gauge("exposed_bytes", "Memory on the nodes seen. Only what is mirrored has two copies.",
                 fmt::format(R"({},state="{}")", of_job, state), bytes);
+    for (std::uint32_t id = 0; id < job.view.nodes; ++id)  // One that has crashed has no report.
+      if (const Health health = health_of(job, id);
+          job.nodes.contains(id) || health == Health::failed || health == Health::silent)
+        out.gauge("node_up", "Whether the node is in the job and its agent runs.",
+                  fmt::format(R"({},node="{}")", of_job, id), health == Health::up);
     for (const auto& [id, node] : job.nodes) {
       const std::string of_node = fmt::format(R"({},node="{}")", of_job, id);
-      out.gauge("node_up", "Whether the node is in the job and its agent runs.", of_node,
-                health_of(job, id) == Health::up);
       out.gauge("node_slow", "Whether messages have waited far longer for the node than for others.", of_node,
                 job.view.slow.contains(id));
       for (const auto& [name, bytes] : node.arrays)

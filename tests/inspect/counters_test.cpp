@@ -1,4 +1,5 @@
 // The counters, as `ferry top` and `ferry metrics` show them.
+#include "inspect/prometheus.h"
 #include "inspect/stage.h"
 #include "inspect/survey.h"
 #include "inspect/words.h"
@@ -46,6 +47,21 @@ TEST(Metrics, AreServedOverHttp) {
   EXPECT_THAT(metrics, HasSubstr("# TYPE ferry_call_seconds histogram\n"));
   stage.finish();
   EXPECT_EQ(shell(scrape), "");
+}
+
+TEST(Metrics, ShowANodeWithoutAReportAsDownIfItHasFailedOrIsSilent) {
+  inspect::Snapshot job;
+  job.job = "j";
+  job.view.nodes = 5;
+  job.view.failed_nodes = {1, 3};
+  job.view.vacant_nodes = {3};
+  job.nodes[0].agent = inspect::NodeReport::Agent::running;
+  job.nodes[0].silent_nodes = {2};
+  EXPECT_THAT(inspect::prometheus_text({&job, 1}), HasSubstr(R"(
+ferry_node_up{ferry_job="j",node="0"} 1
+ferry_node_up{ferry_job="j",node="1"} 0
+ferry_node_up{ferry_job="j",node="2"} 0
+#)"));
 }
 
 TEST(Names, KeepEveryScriptButNoControlOrMalformedByte) {

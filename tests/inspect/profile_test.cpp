@@ -4,6 +4,7 @@
 #include <deque>
 #include <sstream>
 
+#include "base/config/settings.h"
 #include "inspect/stage.h"
 
 namespace ferry::test {
@@ -162,6 +163,23 @@ TEST_F(Profiled, LeavesFilesOnlyIfAskedTo) {
   EXPECT_TRUE(fs::is_empty(folder_.path()));
   shell(there + FERRY_PROGRAM " run --profile -- " SLOW_PROGRAM " tasks");
   EXPECT_THAT(shell(there + FERRY_PROGRAM " profile"), HasSubstr(folder_ / "ferry-profile/local-"));
+}
+
+TEST_F(Profiled, TakesNoWordForYesOrNoForAFolder) {
+  const auto folder_for = [](const std::string& word) {
+    const std::string entry = "FERRY_PROFILE=" + word;
+    return Settings::from(std::array<const char*, 2>{entry.c_str(), nullptr}.data()).profile;
+  };
+  for (const char* word : {"false", "False", "no", "OFF", "none", "0", ""}) EXPECT_EQ(folder_for(word), "") << word;
+  for (const char* word : {"true", "Yes", "ON", "1"}) EXPECT_EQ(folder_for(word), "ferry-profile") << word;
+  for (const char* word : {"./no", "Notes", "of", "no|n"}) EXPECT_EQ(folder_for(word), word);
+}
+
+TEST_F(Profiled, IsFoundAmongTheRanksLogsAndSaves) {
+  shell(setting() + FERRY_PROGRAM " run --output-dir " + folder_.path() + " -- " SLOW_PROGRAM " tasks");
+  fs::create_directory(folder_ / "later");
+  for (const char* name : {"later/rank-0", "later/rank-0.log", "later/rank-0.log.1"}) folder_.write(name, "other");
+  EXPECT_THAT(shell(setting() + FERRY_PROGRAM " profile"), HasSubstr(folder_ / "local-"));
 }
 
 TEST(Profile, ShowsTheBytesThatWereWaitedFor) {

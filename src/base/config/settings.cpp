@@ -217,7 +217,11 @@ void refuse_if_mistyped(std::string_view name) {
 
 std::string profile_folder(std::string_view text) {
   text = decimal::without_blanks(text);
-  return std::string(text == "on" || text == "1" ? profile::kUsualFolder : text == "off" || text == "0" ? "" : text);
+  std::string word(text);
+  std::ranges::transform(word, word.begin(), [](unsigned char letter) { return std::tolower(letter); });
+  const auto is_among = [&](std::string_view words) { return is_allowed(word, word, words); };
+  if (is_among("off|0|false|no|n|none|disable|disabled")) return "";
+  return std::string(is_among("on|1|true|yes|y|enable|enabled") ? profile::kUsualFolder : text);
 }
 
 }  // namespace
