@@ -11,5 +11,5 @@ Ranks inherit the launcher's standard streams. When all raised one exception, th
 | Labels by default | Nobody needs to know of them | It changes what programs print, and hides prompts | No |
 
 The thread writes whole lines, up to `PIPE_BUF` at a time, so several launchers may share a pipe. A slow reader holds the ranks up, as it
-did before. At the end the launcher waits for it, but only for 3 s once a signal has come. If the reader has gone, the ranks get SIGPIPE.
+did before. At the end the launcher waits for it, but [not for ever once a signal has come](bugs/label_drops_output_after_warning.md). If the reader has gone, the ranks get SIGPIPE.
 Any other failure to write must not kill them, so the lines are dropped, and the launcher says so at the end.

@@ -39,9 +39,9 @@ void Supervisor::on_signal(int signal, bool follows_sigterm) {
     drop_copies();
   } else if (is_warning && warning_ && (!follows_sigterm || signal == SIGHUP)) {
     return;  // systemd sends SIGHUP after SIGTERM, and so does a terminal that is closed meanwhile.
-  } else if (is_warning && may_leave) {
-    end_here(128 + signal, cause + "; this machine leaves the job at once");
   } else {
+    output_.hurry();
+    if (is_warning && may_leave) return end_here(128 + signal, cause + "; this machine leaves the job at once");
     abort_job(128 + signal, cause, {.rank = kNoRank});
   }
 }

@@ -59,8 +59,9 @@ void secure_limits(const Plan& plan) {
 
   // The launcher has two connections with each agent.
   // Each machine may hold two calls to a launcher, and two that it passes on to its member of etcd.
-  const std::uint64_t pipes = plan.output.labels ? 2 * plan.nodes * plan.ranks_per_node : 0;
-  const std::uint64_t in_launcher = 3 * plan.nodes + (plan.meet_in && plan.survive ? 6 : 2) * plan.machines + pipes;
+  // A rank may have two pipes, and a pidfd if it is behind a wrapper.
+  const std::uint64_t of_node = 3 + ((plan.output.labels ? 2 : 0) + (plan.survive ? 1 : 0)) * plan.ranks_per_node;
+  const std::uint64_t in_launcher = of_node * plan.nodes + (plan.meet_in && plan.survive ? 6 : 2) * plan.machines;
   require(std::max(descriptors_of_agent(job, plan.settings), with_strangers(in_launcher + kSpareDescriptors)),
           "file descriptors in one process", raise_to_hard_limit(RLIMIT_NOFILE), 0,
           "the hard limit on open files (ulimit -Hn)");

@@ -15,6 +15,7 @@ namespace ferry {
 namespace {
 
 constexpr std::size_t kLongestLine = 1 * MiB;  // A longer one is cut into several.
+constexpr std::size_t kPiece = 64 * KiB;       // Written at once, so that a reader's progress shows in a long line too.
 
 void watch(const Fd& events, const Fd& readable, void* source) {
   epoll_event event{.events = EPOLLIN, .data = {.ptr = source}};
@@ -76,8 +77,9 @@ bool LineRelay::pass_on(Source& source) {
 // If the reader has gone, the pipe is dropped, so that its writer learns of that as it would without us.
 bool LineRelay::write_out(int destination, std::string_view text) {
   while (!text.empty()) {
-    if (const ssize_t written = write(destination, text.data(), text.size()); written >= 0) {
+    if (const ssize_t written = write(destination, text.data(), std::min(text.size(), kPiece)); written >= 0) {
       text.remove_prefix(written);
+      ++writes_;
     } else if (errno == EAGAIN || errno == EINTR) {
       pollfd writable{.fd = destination, .events = POLLOUT, .revents = 0};
       poll(&writable, 1, -1);

@@ -24,6 +24,7 @@ class LineRelay {
   void finish();                                      // What has been written by then is still passed on.
   [[nodiscard]] bool has_finished_within(Duration limit) const;
   [[nodiscard]] int error() const { return error_; }  // The errno of a write that lost lines, or 0.
+  [[nodiscard]] std::uint64_t writes() const { return writes_; }
 
  private:
   struct Source {
@@ -44,6 +45,7 @@ class LineRelay {
   std::mutex mutex_;
   std::map<int, Source> sources_;  // By pipe. The mutex guards the map, and only run() uses what is in it.
   std::atomic<int> error_ = 0;
+  std::atomic<std::uint64_t> writes_ = 0;
   std::promise<void> finished_;
   const std::future<void> end_ = finished_.get_future();
 };

@@ -38,7 +38,7 @@ pid_t Node::start_rank(Rank rank, Command command) {
   return pid;
 }
 
-std::optional<Rank> Node::on_exit(pid_t pid, Exit exit) {
+void Node::on_exit(pid_t pid, Exit exit) {
   const std::optional<Rank> rank = processes_.extract(pid).mapped().rank;
   receive_liveness_lock();
   if (rank && !exit.by_signal()) quitters_.insert(*rank);
@@ -46,7 +46,6 @@ std::optional<Rank> Node::on_exit(pid_t pid, Exit exit) {
     unsent_ += nlohmann::json{{"exited", raw(*rank)}}.dump() + '\n';
   else
     lifeline_ = {};
-  return rank;
 }
 
 bool Node::has_rank(Rank rank) const {

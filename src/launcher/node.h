@@ -26,8 +26,9 @@ class Node {
   pid_t group() const { return group_; }  // Also the agent's pid.
   Event event(EventKind kind) const { return {.kind = kind, .subject = id_, .subject_incarnation = incarnation_}; }
 
-  // What waitpid has reported. on_exit returns the rank, or nothing for the agent.
-  std::optional<Rank> on_exit(pid_t pid, Exit exit);
+  std::optional<Rank> rank_of(pid_t pid) const { return processes_.at(pid).rank; }  // Nothing for the agent.
+  // What waitpid has reported.
+  void on_exit(pid_t pid, Exit exit);
   void on_stop(pid_t pid, bool stopped) { processes_.at(pid).stopped = stopped; }
 
   bool has_agent() const { return processes_.contains(group_); }

@@ -128,6 +128,7 @@ int Exit::code() const { return by_signal() ? 128 + WTERMSIG(wait_status) : WEXI
 
 std::string Exit::text() const {
   if (!by_signal()) return fmt::format("exited with status {}", code());
+  if (wait_status == kUnknownSignal) return "was killed behind its wrapper";
   const std::string name = signal_name(WTERMSIG(wait_status));
   return fmt::format("was killed by signal {}{}", WTERMSIG(wait_status), name.empty() ? "" : " (" + name + ")");
 }

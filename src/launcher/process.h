@@ -37,6 +37,7 @@ ino_t pipe_at(const std::string& path);  // 0 if that is no pipe.
 
 // How a process ended, as waitpid reports it.
 struct Exit {
+  static constexpr int kUnknownSignal = 126;
   int wait_status = 0;
   bool by_signal() const;
   int code() const;          // As in a shell: 128 plus the number of a signal.

@@ -2,10 +2,12 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/statvfs.h>
 
 #include <cstring>
 #include <thread>
 
+#include "base/sys/background.h"
 #include "launcher/line_relay.h"
 #include "launcher/signals.h"
 #include "launcher/writable_folder.h"
@@ -14,7 +16,7 @@ namespace ferry {
 namespace {
 
 constexpr Duration kLookEvery = 100ms;
-constexpr Duration kPatienceAfterSignal = 3s;
+constexpr Duration kPatienceInHurry = 3s, kPatienceAfterWarning = 10s, kPatienceWithDisk = 1s;
 
 // It is appended to, so that a rank which is started again keeps what its crash has left. Others may be able to write
 // to the folder, so a link is refused. So is a named pipe without a reader, for which the launcher must not wait.
@@ -27,6 +29,15 @@ Fd open_file_of(Rank rank, const std::string& folder) {
   return file;
 }
 
+// The folder may have been moved or removed. On a full disk the file opens, but the program would fail as it prints.
+RankOutput::Streams reopen_file_of(Rank rank, const std::string& folder) {
+  std::ignore = make_writable_folder(folder);  // Then the open tells what is wrong.
+  RankOutput::Streams streams{open_file_of(rank, folder), open_file_of(rank, folder)};
+  if (struct statvfs disk{}; fstatvfs(streams[0].get(), &disk) == 0 && disk.f_blocks > 0 && disk.f_bavail == 0)
+    throw std::system_error(ENOSPC, std::generic_category(), "--output-dir: cannot write in " + folder);
+  return streams;
+}
+
 }  // namespace
 
 RankOutput::RankOutput(OutputChoice choice, Signals& signals) : choice_(std::move(choice)), signals_(signals) {
@@ -37,21 +48,43 @@ RankOutput::RankOutput(OutputChoice choice, Signals& signals) : choice_(std::mov
   std::thread([relay = relay_] { relay->run(); }).detach();
 }
 
-RankOutput::~RankOutput() {
-  if (!relay_) return;
-  relay_->finish();
-  for (Duration since_signal{}; !relay_->has_finished_within(kLookEvery);) {
-    if (signals_.stop_request() != 0) since_signal += kLookEvery;
-    if (since_signal >= kPatienceAfterSignal) return;
-  }
-  if (const int error = relay_->error()) spdlog::error("some of the ranks' output was lost: {}", std::strerror(error));
-}
-
-std::array<Fd, 2> RankOutput::streams_of(Rank rank) {
+RankOutput::Streams RankOutput::streams_of(Rank rank) {
   if (!choice_.folder.empty()) return {open_file_of(rank, choice_.folder), open_file_of(rank, choice_.folder)};
   if (!relay_) return {};
   const std::string label = fmt::format("[{}] ", raw(rank));
   return {relay_->add(label, STDOUT_FILENO), relay_->add(label, STDERR_FILENO)};
+}
+
+RankOutput::Streams RankOutput::streams_of_newcomer(Rank rank) try {
+  if (choice_.folder.empty()) return streams_of(rank);
+  const auto is_open_within = [&](Duration limit) { return opening_.wait_for(limit) == std::future_status::ready; };
+  if (!opening_.valid() || is_open_within(0s)) {
+    opening_ = in_background([rank, folder = choice_.folder] { return reopen_file_of(rank, folder); });
+    if (is_open_within(kPatienceWithDisk)) return opening_.get();
+  }
+  throw std::system_error(ETIMEDOUT, std::generic_category(), "--output-dir: cannot write in " + choice_.folder);
+} catch (const std::system_error& error) {
+  spdlog::warn("{}; rank {} writes where this launcher does", error.what(), raw(rank));
+  return {};
+}
+
+int RankOutput::finish(int status) {
+  if (!relay_) return status;
+  relay_->finish();
+  bool is_signalled = signals_.stop_request() != 0;
+  Duration waited{};
+  for (std::uint64_t writes = 0; !relay_->has_finished_within(kLookEvery);) {
+    for (const int signal : signals_.take())
+      if (signal != SIGUSR1 && signal != SIGUSR2 && (std::exchange(is_signalled, true) || signal != SIGTERM)) hurry();
+    const std::uint64_t earlier = std::exchange(writes, relay_->writes());
+    if (!is_hurried_ && (!is_signalled || writes != earlier)) waited = {};
+    if ((waited += kLookEvery) < (is_hurried_ ? kPatienceInHurry : kPatienceAfterWarning)) continue;
+    spdlog::error("some of the ranks' output was lost: its reader had not taken it, and {} has come",
+                  signal_name(signals_.stop_request()));
+    return status != 0 ? status : 128 + signals_.stop_request();
+  }
+  if (const int error = relay_->error()) spdlog::error("some of the ranks' output was lost: {}", std::strerror(error));
+  return status;
 }
 
 }  // namespace ferry

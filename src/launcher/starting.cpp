@@ -102,7 +102,7 @@ int launch(Plan plan) {
         Supervisor supervisor(plan, arrival, rank_command, agent_path, signals, janitor, output);
         const int status = supervisor.run();
         supervisor.show_profile();
-        return status;
+        return output.finish(status);
       } catch (const Meeting::StartOver&) {
         continue;
       } catch (const std::runtime_error&) {
@@ -265,7 +265,7 @@ void Supervisor::start_all() {
 
 pid_t Supervisor::start_rank(Node& node, Rank rank, const Fd& input) {
   Command command = rank_command_;
-  const auto [out, errors] = output_.streams_of(rank);
+  const auto [out, errors] = view_.wants_ranks() ? output_.streams_of_newcomer(rank) : output_.streams_of(rank);
   command.descriptors = {{input.get(), STDIN_FILENO}};
   if (out) command.descriptors.emplace_back(out.get(), STDOUT_FILENO);
   if (errors) command.descriptors.emplace_back(errors.get(), STDERR_FILENO);
@@ -274,6 +274,7 @@ pid_t Supervisor::start_rank(Node& node, Rank rank, const Fd& input) {
   if (plan_.survive && !is_heir) command.additions.push_back(entry_watch_.setting(view_.wants_ranks()));
   const pid_t pid = node.start_rank(rank, std::move(command));
   owners_[pid] = &node;
+  entry_watch_.on_start(rank, pid);
   pid_records_[node.id()]["ranks"][view_.layout().local_rank(rank)] = pid;
   return pid;
 }

@@ -120,10 +120,10 @@ void Supervisor::reap() {
     }
     owners_.erase(owner);
     read_log();  // The process may have acted on an event, which is then the cause.
-    if (const auto rank = node.on_exit(pid, {status}))
-      on_rank_exit(node, *rank, {status});
-    else
-      on_agent_exit(node, {status});
+    const std::optional<Rank> rank = node.rank_of(pid);
+    const Exit exit = rank ? entry_watch_.exit_of(*rank, {status}) : Exit{status};
+    node.on_exit(pid, exit);
+    rank ? on_rank_exit(node, *rank, exit) : on_agent_exit(node, exit);
   }
 }
 

@@ -2,6 +2,7 @@
 // All are blocking and close on exec. Every function throws std::system_error.
 #pragma once
 
+#include <cstdint>
 #include <string>
 #include <utility>
 
@@ -11,6 +12,13 @@ namespace ferry {
 
 // Where an agent finds them when it starts; agent/config.h says what they carry.
 inline constexpr int kLifelineFd = 3, kRankListenerFd = 4;
+// All that a rank says in one call to launcher/entry_watch.h.
+struct RankCall {
+  // The first two come with a pidfd, where there are any. `ends` means that the process finalises, or exits by itself.
+  enum class Kind : std::uint32_t { loads, joins, enters, ends } kind{};
+  std::uint32_t rank = 0;
+};
+
 inline constexpr int kRankBacklog = 4096;  // The kernel lets at most one more call than this wait.
 
 // The name is abstract, and is given without the leading NUL.

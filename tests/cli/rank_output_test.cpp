@@ -1,9 +1,13 @@
 // --label and --output-dir.
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <map>
 #include <sstream>
+#include <thread>
 
+#include "base/data/bytes.h"
+#include "base/sys/fd.h"
 #include "launcher/rig.h"
 
 namespace ferry::test {
@@ -74,6 +78,44 @@ TEST_F(RanksOutput, ThatNobodyReadsDoesNotHoldUpCtrlC) {
   await("the pipe to fill", [&] { return fs::exists(folder / "full0") && fs::exists(folder / "full1"); });
   launcher.signal(SIGINT);
   EXPECT_EQ(launcher.wait(), 128 + SIGINT);
+}
+
+// The ranks print more than the reader's pipe holds once they are warned, and exit with 0.
+class WarnedRanksOutput : public RanksOutput {
+ protected:
+  void SetUp() override {
+    mkfifo((folder / "pipe").c_str(), S_IRWXU);
+    pipe = Fd(open((folder / "pipe").c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC));
+    const std::string ranks = job("--label", fmt::format("trap 'seq 10000; touch {}$rank; exit 0' TERM; touch {}$rank\n"
+                                                         "while true; do sleep 0.1; done",
+                                                         folder / "done", folder / "up"));
+    launcher.emplace(fmt::format("exec {} >{}", ranks, folder / "pipe"));
+    await("the ranks", [&] { return fs::exists(folder / "up0") && fs::exists(folder / "up1"); });
+    launcher->signal(SIGTERM);
+    await("their output", [&] { return fs::exists(folder / "done0") && fs::exists(folder / "done1"); });
+    launcher->await_output("another ends them at once");
+  }
+
+  Fd pipe;
+  std::optional<Child> launcher;
+};
+
+TEST_F(WarnedRanksOutput, AllReachesASlowReader) {
+  std::ptrdiff_t lines = 0;
+  for (bool is_over = false; !is_over; std::this_thread::sleep_for(250ms)) {
+    const bool has_ended = !launcher->is_running();
+    std::string text(has_ended ? MiB : 4 * KiB, '\0');
+    is_over = read(pipe.get(), text.data(), text.size()) <= 0 && has_ended;
+    lines += std::ranges::count(text, '\n');
+  }
+  EXPECT_EQ(lines, 20000);
+  EXPECT_EQ(launcher->wait(), 0);
+}
+
+TEST_F(WarnedRanksOutput, ThatIsGivenUpFailsTheJob) {
+  launcher->signal(SIGTERM);
+  EXPECT_EQ(launcher->wait(), 128 + SIGTERM);
+  EXPECT_THAT(launcher->output(), HasSubstr("output was lost"));
 }
 
 TEST_F(RanksOutput, WhoseReaderHasGoneEndsTheWriters) {

@@ -11,6 +11,7 @@
 #include "lib/api/for_bindings.h"
 #include "lib/api/for_python.h"
 #include "lib/inputs/declared.h"
+#include "lib/inputs/launcher_link.h"
 #include "lib/node/profile_file.h"
 #include "memory/pages/process_limits.h"
 
@@ -26,6 +27,7 @@ std::mutex failing_mutex;  // While is_failing, the client stays for whoever hol
 void leave_job() {
   ProfileFile::close();
   delete std::exchange(the_client, nullptr);
+  report_end_to_launcher();
 }
 
 // A failing rank may still ask what it was, and which ranks had failed.
@@ -79,6 +81,7 @@ Status join(const ferry_bootstrap* bootstrap) {
   const Settings settings = bootstrap && !left ? read_settings_together(*bootstrap) : Settings::from_environment();
   check_launcher(bootstrap, settings);
   const bool launched = bootstrap == nullptr && !settings.connect.empty();
+  if (launched) report_init_to_launcher();
   if (launched) declare_inputs_of_environment();
   std::shared_ptr<Ticket> ticket = std::move(left);
   try {

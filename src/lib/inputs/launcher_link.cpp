@@ -2,14 +2,19 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/un.h>
 #include <unistd.h>
 
+#include <atomic>
+#include <cstring>
 #include <iterator>
 #include <sstream>
 #include <thread>
 
 #include "base/data/bytes.h"
+#include "base/sys/descriptors.h"
 #include "base/sys/files.h"
+#include "base/sys/newer_linux.h"
 #include "net/local.h"
 
 namespace ferry {
@@ -18,6 +23,34 @@ namespace {
 // Opening a file costs about as much as reading so many bytes. A disk that gives fewer in a second counts as stuck.
 constexpr std::uint64_t kBytesPerFile = 16 * KiB, kLeastRate = 10 * MiB;
 constexpr std::uint64_t kLeastShared = MiB, kMostNotes = 16 * MiB;
+
+// None has a destructor, since they are needed as the process exits. A forked child has no last word to say.
+std::atomic<pid_t> known_process = 0;
+std::uint32_t own_rank = 0;
+std::array<char, sizeof(sockaddr_un::sun_path)> own_socket{};
+
+void call(const char* socket, RankCall::Kind kind, const Fd& process = {}) try {
+  const int descriptor = process.get();
+  const RankCall words{kind, own_rank};
+  send_with_descriptors(connect_to_agent(socket).get(), bytes_of(words), {&descriptor, process ? 1U : 0U});
+} catch (const std::exception&) {
+  return;  // At worst the launcher misjudges a wrapper's exit, or takes code that the job has made for another's.
+}
+
+bool introduce_process(RankCall::Kind kind) noexcept {
+  const char *ticket = std::getenv("FERRY_CONNECT"), *link = std::getenv("FERRY_NEWCOMERS");
+  const char* socket = link != nullptr ? std::strrchr(link, ' ') : nullptr;
+  if (ticket == nullptr || socket == nullptr) return false;
+  std::string_view(socket + 1).copy(own_socket.data(), own_socket.size() - 1);
+  own_rank = std::strtoul(ticket, nullptr, 0);
+  known_process = getpid();
+  [[maybe_unused]] static const int registered = std::atexit(report_end_to_launcher);
+  call(own_socket.data(), kind, Fd(newer_linux::pidfd_open(getpid())));
+  return true;
+}
+
+// A program may be killed long before ferry_init, as while it reads its input.
+[[maybe_unused]] const bool kIsIntroduced = introduce_process(RankCall::Kind::loads);
 
 // The holder may be paused.
 bool lock(const Fd& file, Duration limit) {
@@ -45,10 +78,14 @@ LauncherLink::LauncherLink(const Settings& settings) : expel_(settings.expel) {
   std::istringstream(settings.newcomers) >> is_late_ >> notes_ >> socket_;
 }
 
-void LauncherLink::report_entry_point() const try {
-  if (can_have_newcomers()) connect_to_agent(socket_);
-} catch (const std::system_error&) {
-  return;  // At worst the launcher takes code that the job has made for another's.
+void report_init_to_launcher() { introduce_process(RankCall::Kind::joins); }
+
+void report_end_to_launcher() {
+  if (known_process.exchange(0) == getpid()) call(own_socket.data(), RankCall::Kind::ends);
+}
+
+void LauncherLink::report_entry_point() const {
+  if (can_have_newcomers()) call(socket_.c_str(), RankCall::Kind::enters);
 }
 
 // An older note is not trusted, since a write through a mapping need not show in a stamp.

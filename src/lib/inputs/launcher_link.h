@@ -6,6 +6,10 @@
 
 namespace ferry {
 
+// The launcher's own child may be only a wrapper. It hears of this process's end at exit, if not before.
+void report_init_to_launcher();
+void report_end_to_launcher();
+
 class LauncherLink {
  public:
   explicit LauncherLink(const Settings& settings);
