@@ -79,6 +79,8 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [An allreduce flooded a slow link](allreduce_floods_slow_link.md)
 - [A floating-point sum lost small terms beside large ones that cancel](allreduce_loses_small_terms.md)
 - [An atomic that was done timed out, with nothing to resume](applied_atomic_times_out.md)
+- [A moved `--output-dir` kept ranks and heirs out](broken_log_keeps_rank_out.md)
+- [`lowest_eigenpairs` gave an excited state](excited_state_passes_for_lowest.md)
 - [Global Arrays' norms and its barrier of ghost cells mixed two groups](ga_norm_mixes_groups.md)
 - [Creating mutexes hung beside an MPI transfer](armci_create_mutexes_stops_mpi.md)
 - [ARMCI_Finalize outlasted FERRY_GIVE_UP](armci_finalize_outlasts_give_up.md)
@@ -325,6 +327,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A kernel without memory would kill the agent first](kernel_kills_agent_first.md)
 - [Killed job leaves etcd in memory](killed_job_leaves_etcd_in_memory.md)
 - [A job that was killed while it saved could leave no room for any later save](killed_save_fills_disk.md)
+- [After a warning, `--label` dropped output in silence](label_drops_output_after_warning.md)
 - [At the limit on threads, one crash or one warning ended every launcher](lack_of_threads_ends_launchers.md)
 - [A lane could keep its 2 MiB after a recall](lanes_keep_pages_after_recall.md)
 - [A large cache left a forked child without its buffers](large_cache_leaves_child_no_buffers.md)
@@ -533,6 +536,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [In Python, a pool's entry point hid a death from the next `ferry.admit`](pools_entry_point_hides_death.md)
 - [What a program printed went into a save](printing_into_a_save.md)
 - [A test of packing failed now and then](probes_count_as_packed_data.md)
+- [Three small faults of the profile and the metrics](profile_and_metrics_mislead.md)
 - [A proxy's outage passed for the death of the nodes behind it](proxy_restart_expels_healthy_node.md)
 - [A proxy's error crashed every launcher](proxys_error_crashes_launchers.md)
 - [Once a job's older files were purged, no machine could join it](purged_old_files_bar_replacements.md)
@@ -636,6 +640,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A machine that failed to rejoin ended the running job](rejoin_aborts_running_job.md)
 - [A machine that rejoined before the job had started made it hang](rejoin_before_start_hangs.md)
 - [A rejoin took a firewall's reset for the end of an agent](rejoin_believes_a_firewall.md)
+- [`--rejoin` threw out a slow machine that was working](rejoin_replaces_slow_machine.md)
 - [A rejoin gave a machine two launchers, and one ended the last copies](rejoin_splits_machine.md)
 - [A rejoin took an agent for dead that it could not reach for a few seconds](rejoin_takes_silent_agent_for_dead.md)
 - [A machine that rejoined an etcd with an old disk ended the job](rejoiner_forks_restored_etcd.md)
@@ -696,6 +701,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A second silent node was not failed over](second_silence_is_not_failed_over.md)
 - [With `--meet-in`, a second task of `srun` on a machine was not refused](second_task_of_srun_is_not_refused.md)
 - [A second thread waited for two timeouts](second_thread_waits_two_timeouts.md)
+- [A secret that an ACL shared was accepted](secret_that_an_acl_shares_is_accepted.md)
 - [A handle of an earlier job named a segment of the next](segment_ids_reused_in_next_job.md)
 - [ferry_test called a healthy node silent](seldom_tested_get_times_out.md)
 - [A machine that was cut off for two seconds forked an etcd with an old disk](short_cut_forks_restored_etcd.md)
@@ -832,6 +838,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A rank's wish for a shard did not wake the conductor](wish_for_a_shard_wakes_nobody.md)
 - [One answer gave a withheld get another whole timeout](withheld_get_gets_second_timeout.md)
 - [A woken machine barred its job's name](woken_machine_bars_its_jobs_name.md)
+- [A rank that was killed behind a wrapper was not started again](wrapped_rank_is_not_restarted.md)
 - [A write appeared after a group had reported its rank](write_appears_after_group_has_reported_its_rank.md)
 - [A write under the rank's own access waited without limit](write_under_access_never_times_out.md)
 - [A write waited for two timeouts](write_waits_two_timeouts.md)
