@@ -12,6 +12,9 @@
  * Launcher 0 may be a newcomer. Then its first event is its arrival, and only those ask it whose log has that. It
  * introduces itself to the others at any time. By the assumption a witness does so before they have finished listening.
  *
+ * After a mere outage the store may prove that it has lost nothing, which ends an inquiry at any moment. A question from
+ * one who has found its log in the store is only compared by a launcher that has no doubt of its own.
+ *
  * Each of the WITHOUT switches leaves out one safeguard. model/check demands an error for each, and none with them all.
  */
 #define N 3
@@ -31,7 +34,7 @@ typedef Launcher {
 };
 Launcher launcher[N];
 byte store, shown, witness = NOBODY;
-bool is_removed, has_newcomer;
+bool is_removed, has_newcomer, has_gone_back;
 
 #define ME launcher[i]
 #define HAS_ARRIVAL(a) (!has_newcomer || (a & 3) == 1 || (a >> 2) == 1)
@@ -109,9 +112,22 @@ inline look() {
   fi
 }
 
+inline hear_question(who) {
+  if
+  :: !ME.has_lost && !ME.is_away && who.awaited == 0 && !who.is_listening && !DIFFER(who.log, ME.log)
+  :: else -> hear(who, ME.log)
+  fi
+}
+
+#ifdef WITHOUT_A_SOUND_PROOF
+#define CAN_PROVE (ME.awaited != 0 && !ME.has_lost)
+#else
+#define CAN_PROVE (ME.awaited != 0 && !ME.has_lost && !has_gone_back)
+#endif
+
 inline ask(j) {
   if
-  :: if :: i != 0 || HAS_ARRIVAL(launcher[j].log) -> hear(launcher[j], ME.log) :: else fi;
+  :: if :: i != 0 || HAS_ARRIVAL(launcher[j].log) -> hear_question(launcher[j]) :: else fi;
     hear(ME, launcher[j].log);
     ME.has_answer = ME.has_lost
   :: j != witness
@@ -139,6 +155,7 @@ end:
   :: atomic { IS_ASKED(LAST) -> ask(LAST) }
   :: atomic { i != 0 && !HAS_ARRIVAL(ME.log) -> be_told() }
   :: atomic { ME.is_listening -> if :: be_told() :: witness != 0 fi; ME.is_listening = false }
+  :: atomic { CAN_PROVE -> ME.awaited = 0 }
   :: atomic { MAY_ACT -> deliver() }
   :: atomic {
       ME.is_writing ->
@@ -165,6 +182,7 @@ end:
     :: SEES_LOSS(0) && SEES_LOSS(1) && SEES_LOSS(2) && KNOWS_ALL(0) + KNOWS_ALL(1) + KNOWS_ALL(2) > 1
     :: backup = store; witness = 0 /* A mere outage. */
     fi;
+    has_gone_back = store != backup;
     store = backup;
     backup = 0;
     L(0).is_away = true; L(1).is_away = true; L(2).is_away = true

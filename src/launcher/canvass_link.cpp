@@ -11,6 +11,7 @@ constexpr int kLongWait = 4;  // Leases.
 
 CanvassLink::CanvassLink(const Plan& plan, const inspect::Contact& own, const Secret& secret)
     : lease_(plan.settings.lease),
+      longest_call_(lease_ * std::clamp<std::int64_t>(plan.machines / 16, 1, kLongWait)),
       own_(own),
       secret_(secret),
       canvass_({plan.nodes_of_ranks(), plan.nodes, plan.machine, own.endpoint, lease_,
@@ -19,12 +20,7 @@ CanvassLink::CanvassLink(const Plan& plan, const inspect::Contact& own, const Se
 void CanvassLink::listen(Listener listener) { listener_ = std::move(listener); }
 
 Trust CanvassLink::trust(const std::function<bool()>& was_store_emptied) {
-  return {.on_contact =
-              [this](Duration absence) {
-                const std::lock_guard lock(mutex_);
-                canvass_.on_contact(absence);
-                poll();
-              },
+  return {.on_contact = [this](Duration absence) { tell(&Canvass::on_contact, absence); },
           .may_act =
               [this](bool has_lost) {
                 const std::lock_guard lock(mutex_);
@@ -39,19 +35,12 @@ Trust CanvassLink::trust(const std::function<bool()>& was_store_emptied) {
                 poll();
                 return canvass_.fate();
               },
-          .on_proof =
-              [this] {
-                const std::lock_guard lock(mutex_);
-                canvass_.on_proof();
-                poll();
-              }};
+          .on_break = [this](Duration absence) { tell(&Canvass::on_break, absence); },
+          .on_proof = [this] { tell(&Canvass::on_proof); },
+          .on_no_proof = [this] { tell(&Canvass::on_no_proof); }};
 }
 
-void CanvassLink::on_events(std::span<const Event> events) {
-  const std::lock_guard lock(mutex_);
-  canvass_.on_events(events);
-  poll();
-}
+void CanvassLink::on_events(std::span<const Event> events) { tell(&Canvass::on_events, events); }
 
 bool CanvassLink::on_confirmation() {
   const std::lock_guard lock(mutex_);
@@ -140,7 +129,7 @@ bool CanvassLink::advance(Call& call) {
   }
   const SignedNote sent{call.note, secret_.sign(bytes_of(call.note))};
   return inspect::tell(call.probe.socket(), {.endpoint = call.note.to, .order_key = own_.order_key}, bytes_of(sent)) ||
-         Clock::now() - call.began > lease_;
+         Clock::now() - call.began > longest_call_;
 }
 
 }  // namespace ferry

@@ -47,11 +47,18 @@ class CanvassLink {
     Instant began = Clock::now();
   };
 
+  template <class... Arguments>
+  void tell(void (Canvass::*handle)(Arguments...), Arguments... arguments) {
+    const std::lock_guard lock(mutex_);
+    (canvass_.*handle)(arguments...);
+    poll();
+  }
   void poll();  // These three need the lock.
   void call(const Canvass::Note& note);
   bool advance(Call& call);
 
   const Duration lease_;
+  const Duration longest_call_;  // In a large job it may be queued behind one for each machine.
   const inspect::Contact own_;
   const Secret secret_;
   const Wakeup wakeup_;

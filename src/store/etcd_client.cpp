@@ -14,7 +14,7 @@ using Json = nlohmann::json;
 using Kind = EtcdError::Kind;
 
 // A hung member costs this much. The limit doubles, three times at most, whenever all members have failed in turn.
-constexpr Duration kFirstLimit = 1500ms;
+constexpr Duration kFirstLimit = 1500ms, kLongestLimit = 8 * kFirstLimit;
 constexpr Duration kScoutEvery = 400ms, kLimitAside = 5s;
 constexpr int kHttpOk = 200, kHttpNotFound = 404, kHttpServerError = 500;
 constexpr int kGrpcNotFound = 5, kGrpcPermissionDenied = 7;
@@ -130,6 +130,11 @@ struct EtcdClient::Transfer {
     long status = 0;
     curl_easy_getinfo(easy, CURLINFO_RESPONSE_CODE, &status);
     return status;
+  }
+  bool is_connected() const {
+    long sent = 0;
+    curl_easy_getinfo(easy, CURLINFO_REQUEST_SIZE, &sent);
+    return sent > 0;
   }
 
   CURLM* multi;
@@ -321,7 +326,8 @@ void EtcdClient::log_in() {
 
 Json EtcdClient::exchange(const std::string& path, const Json& request, std::optional<Duration> patience) {
   const std::size_t doublings = std::min<std::size_t>(failures_in_a_row_ / known_members(), 3);
-  const auto transfer = start(member_, path, request, kFirstLimit * (1 << doublings));
+  const Instant began = Clock::now();
+  const auto transfer = start(member_, path, request, std::max(usual_limit(), kFirstLimit * (1 << doublings)));
   finish(*transfer, patience);
 
   if (const CURLcode code = *transfer->result; code != CURLE_OK) {
@@ -354,11 +360,15 @@ Json EtcdClient::exchange(const std::string& path, const Json& request, std::opt
     local_address_ = ip;
   if (long made = 0; curl_easy_getinfo(transfer->easy, CURLINFO_NUM_CONNECTS, &made) != CURLE_OK || made > 0)
     connected_at_ = Clock::now();
+  if (follows_pace_) pace_ = std::max<Duration>(Clock::now() - began, pace_ * 3 / 4);
   return reply;
 }
 
+Duration EtcdClient::usual_limit() const { return std::clamp(3 * pace_, kFirstLimit, kLongestLimit); }
+
 // A scout that is refused for want of a password has found a member too. One without a leader gives a server error.
-// A request that is only late has its scouts one by one, since all clients' are late when etcd is overloaded.
+// A request that is only late has its scouts one by one, since all clients' are late when etcd is overloaded. For
+// that reason too, a member that has taken a scout's call gets no other meanwhile.
 void EtcdClient::finish(const Transfer& transfer, std::optional<Duration> patience) {
   const bool asks_all = uses_scouts_ && failures_in_a_row_ > 0 && !has_found_member_;
   Instant scout_at = kNever;
@@ -380,7 +390,11 @@ void EtcdClient::finish(const Transfer& transfer, std::optional<Duration> patien
     for (std::size_t count = asks_all ? known_members() : 1; count > 0; --count, ++scouted) {
       const std::size_t member = asks_all ? scouted % known_members()
                                           : (member_ + 1 + scouted % (known_members() - 1)) % known_members();
-      scouts.emplace_back(member, start(member, "kv/range", {{"key", to_base64("/ferry/")}}, kFirstLimit));
+      const auto has_reached_it = [member](const auto& scout) {
+        return scout.first == member && scout.second->is_connected();
+      };
+      if (std::ranges::none_of(scouts, has_reached_it))
+        scouts.emplace_back(member, start(member, "kv/range", {{"key", to_base64("/ferry/")}}, kFirstLimit));
     }
   }
 }

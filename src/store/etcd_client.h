@@ -106,6 +106,9 @@ class EtcdClient {
   // From now on, a request fails if its connection turns out to be dead. libcurl would send it again without a word,
   // perhaps to a member that has been started again since.
   void send_only_once() { sends_only_once_ = true; }
+  // From now on, a request may take three times as long as the last few have, since a change of member makes work.
+  void follow_pace() { follows_pace_ = true; }
+  Duration usual_limit() const;
 
   void wait(Duration longest);  // Returns early on any activity.
   void wake();                  // From any thread.
@@ -135,7 +138,8 @@ class EtcdClient {
   const std::unique_ptr<void, void (*)(void*)> multi_;
   std::size_t member_, failures_in_a_row_ = 0, spares_tried_ = 0;
   bool uses_scouts_ = false, has_found_member_ = false;  // The second: by a scout, and no request has failed since.
-  bool sends_only_once_ = false;
+  bool sends_only_once_ = false, follows_pace_ = false;
+  Duration pace_{};  // The slowest of the last few answers.
   Instant connected_at_;
   std::string token_, local_address_;
   std::unique_ptr<Transfer> watch_;

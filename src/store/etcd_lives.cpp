@@ -7,7 +7,7 @@ namespace {
 
 using Json = EtcdClient::Json;
 
-constexpr Duration kAskEvery = 30s, kRetryAfter = 1s;
+constexpr Duration kAskEvery = 30s, kRetryAfter = 1s, kLongestRetry = 8s;
 
 // The rest of the line that begins so, if there is one.
 std::string rest_of_line(std::string_view metrics, std::string_view beginning) {
@@ -38,7 +38,7 @@ void EtcdLives::tend(Instant fresh_since) {
   for (std::size_t url = 0; url < lives_.size(); ++url) {
     Life& life = lives_[url];
     if (has_rival(life)) life.from = std::max(life.from, Clock::now());
-    const Duration rest = life.has_answered && life.read_at >= fresh_since ? kAskEvery : kRetryAfter;
+    const Duration rest = life.has_answered && life.read_at >= fresh_since ? kAskEvery : life.retry_after;
     if (!life.is_being_asked && Clock::now() >= life.asked_at + rest) ask_for_head(url);
   }
 }
@@ -70,8 +70,7 @@ void EtcdLives::ask_for_head(std::size_t url) {
 void EtcdLives::ask_for_process(std::size_t url) {
   Life& life = lives_[url];
   etcd_.ask_aside(url, "/metrics", [this, url, &life](std::string_view metrics) {
-    life.is_being_asked = !metrics.empty();
-    if (metrics.empty()) return;
+    if (metrics.empty()) return end_asking(life, false);
     const std::string id = rest_of_line(metrics, "etcd_server_id{");
     const std::string start = rest_of_line(metrics, "process_start_time_seconds ");
     if (!id.empty() && !start.empty() && rest_of_line(metrics, "etcd_server_is_learner ") != "1") {
@@ -86,11 +85,22 @@ void EtcdLives::ask_for_process(std::size_t url) {
 
 void EtcdLives::ask_for_cluster(std::size_t url) {
   etcd_.ask_aside(url, "cluster/member/list", [&life = lives_[url]](std::string_view list) {
-    life.is_being_asked = false;
-    life.has_answered = !list.empty();
+    end_asking(life, !list.empty());
     life.voters = voters_in(list);
     if (!life.voters.empty()) life.cluster = cluster_in(list);
   });
+}
+
+void EtcdLives::end_asking(Life& life, bool has_answered) {
+  const bool has_failed = !has_answered || life.read_at < life.asked_at;
+  life.is_being_asked = false;
+  life.has_answered = has_answered;
+  life.tried_at = life.asked_at;
+  life.retry_after = has_failed ? std::clamp(2 * life.retry_after, kRetryAfter, kLongestRetry) : kRetryAfter;
+}
+
+bool EtcdLives::have_all_been_tried(Instant since) const {
+  return std::ranges::all_of(lives_, [since](const Life& life) { return life.tried_at >= since; });
 }
 
 // Several URLs may lead to one member, and a member that was restored alone has other voters than the rest.

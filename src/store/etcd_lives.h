@@ -19,20 +19,24 @@ class EtcdLives {
   // Whether most members are known to have run all that time, and the one that is in use is among them. Only those
   // count that have since served a read of the head, and gave one of `known_heads`.
   bool have_most_run(Instant from, Instant until, const std::set<std::string>& known_heads) const;
+  // Whether each member has been asked after that, and has answered or failed to.
+  bool have_all_been_tried(Instant since) const;
 
  private:
   struct Life {
     std::string id, start;  // Of the member, and of its process.
     std::string cluster, head;
-    std::set<std::string> voters;  // As far as it knows.
-    Instant from = kNever, until;  // It has run at least so long.
-    Instant asked_at, read_at;
+    std::set<std::string> voters;         // As far as it knows.
+    Instant from = kNever, until;         // It has run at least so long.
+    Instant asked_at, read_at, tried_at;  // The last is when the latest asking that is over began.
+    Duration retry_after{};               // It grows while it gives no answers.
     bool is_being_asked = false, has_answered = false;
   };
 
   void ask_for_head(std::size_t url);
   void ask_for_process(std::size_t url);
   void ask_for_cluster(std::size_t url);
+  static void end_asking(Life& life, bool has_answered);
   bool has_rival(const Life& life) const;
 
   EtcdClient& etcd_;

@@ -60,6 +60,7 @@ class EtcdLog final : public EventLog {
     if (options_.may_go_back) {
       etcd_.use_scouts();  // The others may be waiting for what this client knows.
       etcd_.send_only_once();
+      etcd_.follow_pace();
     }
     while (!stop.stop_requested() && !removed_) {
       try {
@@ -143,8 +144,7 @@ class EtcdLog final : public EventLog {
     if (std::exchange(may_have_restarted_, false) || has_lost_watch() || is_long_away()) {
       absent_from_ = std::min(absent_from_, in_step_at_);
       absent_until_ = Clock::now();
-      options_.trust.on_contact(absent_until_ - in_step_at_);
-      options_.trust.on_contact(Duration::max());
+      options_.trust.on_break(absent_until_ - in_step_at_);
     }
     if (absent_from_ != kNever && !history_.was_undisturbed()) absent_from_ = Instant::min();
     in_step_at_ = Clock::now();
@@ -184,6 +184,8 @@ class EtcdLog final : public EventLog {
     const bool is_proved =
         lives_.have_most_run(absent_from_ + options_.quickest_restore, absent_until_, history_.keys());
     if (is_proved) options_.trust.on_proof();
+    if (!is_proved && (absent_from_ == Instant::min() || lives_.have_all_been_tried(absent_until_)))
+      options_.trust.on_no_proof();
     if (is_proved || may_act()) absent_from_ = kNever;
   }
 
@@ -201,6 +203,7 @@ class EtcdLog final : public EventLog {
     const bool has_reconnected = etcd_.connected_at() > last_contact_;
     return options_.may_go_back && (away > kLongAbsence || (has_reconnected && away > 2 * options_.quickest_restore));
   }
+  Duration longest_lag() const { return std::max<Duration>(kLongestLag, etcd_.usual_limit()); }
   bool has_lost_watch() const { return options_.may_go_back && expects_watch_ && !etcd_.is_watching(); }
   bool is_in_step() const { return !is_in_doubt_ && !is_ending_ && !is_long_away() && !has_lost_watch(); }
   bool may_act() const { return is_in_step() && options_.trust.may_act(false); }
@@ -290,11 +293,11 @@ class EtcdLog final : public EventLog {
       const EtcdHistory::Tip tip = history_.tip();
       const auto head = etcd_.get(run_.head(), options_.patience).entries;
       if (is_ending_)
-        readings_.push_back({INT64_MAX, {}, Clock::now() + kLongestLag});  // In case the watch hangs.
+        readings_.push_back({INT64_MAX, {}, Clock::now() + longest_lag()});  // In case the watch hangs.
       else if (head.empty() || !tip.may_lead_to(head.front()))
         is_in_doubt_ = true;
       else
-        readings_.push_back({head.front().revision, std::move(questions), Clock::now() + kLongestLag});
+        readings_.push_back({head.front().revision, std::move(questions), Clock::now() + longest_lag()});
     } catch (const EtcdError&) {
       const std::lock_guard lock(mutex_);
       if (questions_.empty()) questions_.swap(questions);  // A later question's answer says all that theirs would.

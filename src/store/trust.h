@@ -18,8 +18,11 @@ struct Trust {
   std::function<bool(bool has_lost)> may_act = [](bool) { return true; };
   // Asked in its place while the store looks as it would after the end of the run.
   std::function<RunFate()> fate_of_run = [] { return RunFate::ended; };
+  // In place of on_contact: its connection has broken, and it will try to prove that it has lost nothing.
+  std::function<void(Duration absence)> on_break = [](Duration) {};
   // The store has proved that it has lost nothing in any of the absences since it last could act.
   std::function<void()> on_proof = [] {};
+  std::function<void()> on_no_proof = [] {};  // One may yet come, but is not worth waiting for.
 };
 
 }  // namespace ferry

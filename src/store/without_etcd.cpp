@@ -46,6 +46,7 @@ void EtcdClient::end_watch() { refuse(); }
 void EtcdClient::change_member() { refuse(); }
 void EtcdClient::ask_aside(std::size_t, const std::string&, std::function<void(std::string_view)>) { refuse(); }
 void EtcdClient::get_aside(std::size_t, const std::string&, std::function<void(std::optional<Listing>)>) { refuse(); }
+Duration EtcdClient::usual_limit() const { refuse(); }
 void EtcdClient::wait(Duration) { refuse(); }
 void EtcdClient::wake() { refuse(); }
 void EtcdClient::cancel() { refuse(); }

@@ -15,6 +15,7 @@ class RandomFaults {
   RandomFaults(std::uint64_t seed, std::uint32_t machines)
       : job_(seed, machines), machines_(machines), free_at_(machines), is_dead_(machines) {}
 
+  Launchers& job() { return job_; }
   Launchers& run() {
     for (int turn = 0; turn < 60 && job_.world.violation().empty(); ++turn) {
       strike(random_.below(machines_));
@@ -76,6 +77,21 @@ TEST(AStoreThatForgets, MisleadsNobodyWhileOneMachineRemembers) {
   std::size_t put_backs = 0;
   for (std::uint64_t seed = 1; seed <= last; ++seed) {
     RandomFaults faults(seed, kSizes[seed % kSizes.size()]);
+    const Launchers& job = faults.run();
+    ASSERT_EQ(job.world.violation(), "") << "seed " << seed;
+    put_backs += job.put_backs;
+  }
+  EXPECT_GT(put_backs, last);
+}
+
+TEST(AStoreThatForgets, MisleadsNobodyInALargeJobWithOrWithoutProofs) {
+  constexpr std::array<std::uint32_t, 3> kSizes{9, 20, 40};
+  const char* seeds = std::getenv("SIM_CANVASS_SEEDS");
+  const std::uint64_t last = seeds ? std::stoull(seeds) : 60;
+  std::size_t put_backs = 0;
+  for (std::uint64_t seed = 1; seed <= last; ++seed) {
+    RandomFaults faults(seed, kSizes[seed % kSizes.size()]);
+    if (seed % 4 != 0) faults.job().proof_time = faults.job().world.random.any_scale_up_to(12 * kLease);
     const Launchers& job = faults.run();
     ASSERT_EQ(job.world.violation(), "") << "seed " << seed;
     put_backs += job.put_backs;

@@ -38,6 +38,7 @@ Event Launchers::death_of(std::uint32_t machine) {
 
 void Launchers::restore(std::size_t length, Duration outage) {
   world.trace("the store goes back from {} to {}", store.size(), length);
+  if (length < store.size()) restored_at_ = world.now();
   store.resize(length);
   down_until_ = std::max(down_until_, world.now() + outage);
 }
@@ -45,13 +46,27 @@ void Launchers::restore(std::size_t length, Duration outage) {
 void Launchers::carry(Launcher& from, const Canvass::Note& note) {
   ++notes;
   if (on_note) on_note(note);
-  world.after(world.random.up_to(latency), [this, &from, note] {
-    Launcher& to = *launchers_[note.to.port];
-    if (world.now() < std::max(from.lacks_peers_until, to.lacks_peers_until)) return;
-    if (to.refuses_calls_) from.inbox_.emplace_back([&from, note] { from.canvass.on_refusal(note); });
-    if (!to.is_halted()) to.inbox_.emplace_back([&to, note] { to.canvass.on_note(note); });
-    (to.refuses_calls_ ? from : to).wake_at(world.now());
+  pass_link(from, [this, &from, note] {
+    world.after(world.random.up_to(latency), [this, &from, note] {
+      pass_link(*launchers_[note.to.port], [this, &from, note] { deliver(from, note); });
+    });
   });
+}
+
+// A call is given up after four leases.
+void Launchers::pass_link(Launcher& launcher, const std::function<void()>& then) {
+  if (note_time == Duration{}) return then();
+  if (launcher.link_free_at_ > world.now() + 4 * kLease) return;
+  launcher.link_free_at_ = std::max(launcher.link_free_at_, world.now()) + note_time;
+  world.after(launcher.link_free_at_ - world.now(), then);
+}
+
+void Launchers::deliver(Launcher& from, const Canvass::Note& note) {
+  Launcher& to = *launchers_[note.to.port];
+  if (world.now() < std::max(from.lacks_peers_until, to.lacks_peers_until)) return;
+  if (to.refuses_calls_) from.inbox_.emplace_back([&from, note] { from.canvass.on_refusal(note); });
+  if (!to.is_halted()) to.inbox_.emplace_back([&to, note] { to.canvass.on_note(note); });
+  (to.refuses_calls_ ? from : to).wake_at(world.now());
 }
 
 Launchers::Launcher::Launcher(Launchers& job, std::uint32_t machine, std::uint32_t port)
@@ -89,8 +104,7 @@ void Launchers::Launcher::look() {
   World& world = job_.world;
   std::vector<Event>& store = job_.store;
   if (job_.forks > 0) return crash(true);
-  canvass.on_contact(contact_at_ ? world.now() - *contact_at_ : Duration::max());
-  contact_at_ = world.now();
+  note_absence();
   const auto [ours, theirs] = std::ranges::mismatch(log, store);
   const bool has_lost = ours != log.end();
   if (!has_lost) read();
@@ -117,6 +131,23 @@ void Launchers::Launcher::look() {
   };
   is_writing_ = true;
   write_time == Duration{} ? land() : world.after(write_time, land);
+}
+
+// With a proof, as store/etcd_log.cpp does.
+void Launchers::Launcher::note_absence() {
+  const Time now = job_.world.now();
+  const std::optional<Time> since = std::exchange(contact_at_, now);
+  if (!since || !job_.proof_time) return canvass.on_contact(since ? now - *since : Duration::max());
+  if (canvass.may_act()) absent_from_ = proof_at_ = kForever;
+  if (now - *since >= kLease / 2) {
+    canvass.on_break(now - *since);
+    absent_from_ = std::min(absent_from_, *since);
+    proof_at_ = now + job_.world.random.up_to(*job_.proof_time);
+  }
+  if (now < proof_at_) return;
+  if (job_.restored_at_ >= absent_from_) return canvass.on_no_proof();
+  canvass.on_proof();
+  absent_from_ = proof_at_ = kForever;
 }
 
 void Launchers::Launcher::read() {

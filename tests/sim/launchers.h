@@ -30,6 +30,7 @@ class Launchers {
     friend class Launchers;
     void step() override;
     void look();
+    void note_absence();
     void read();
     void poll();
 
@@ -38,7 +39,8 @@ class Launchers {
     std::deque<Event> unwritten_;
     std::vector<std::function<void()>> inbox_;
     std::optional<Time> contact_at_;
-    Time look_at_{};
+    Time look_at_{}, link_free_at_{};
+    Time absent_from_ = kForever, proof_at_ = kForever;  // The first spans all absences since it last could act.
     bool is_writing_ = false, refuses_calls_ = false;
   };
 
@@ -59,14 +61,20 @@ class Launchers {
   std::size_t notes = 0, put_backs = 0;
   std::size_t forks = 0;           // Whoever finds one removes the job from the store.
   Duration latency = kLease / 64;  // The most that a note takes.
+  Duration note_time{};            // Each also fills the links of its sender and its receiver for so long.
+  // If set, the store tells within this time after an absence whether it has been restored, as etcd's members do.
+  std::optional<Duration> proof_time;
 
  private:
   Canvass::Terms terms_of(std::uint32_t machine, std::uint32_t port);
   void carry(Launcher& from, const Canvass::Note& note);
+  void deliver(Launcher& from, const Canvass::Note& note);
+  void pass_link(Launcher& launcher, const std::function<void()>& then);
 
   const std::uint32_t machines_;
   std::vector<std::unique_ptr<Launcher>> launchers_;  // Each listens at the port of its index.
   Time down_until_{};
+  std::optional<Time> restored_at_;
   std::uint32_t appended_ = 0;
 };
 

@@ -73,7 +73,8 @@ struct ScriptedTrust {
   static constexpr Duration kAbsence = 500ms;
   Trust trust() {
     return {.on_contact = [this](Duration absence) { absences += absence >= kAbsence; },
-            .may_act = [this](bool has_lost) { return losses += has_lost, is_given && absences <= forgiven; }};
+            .may_act = [this](bool has_lost) { return losses += has_lost, is_given && absences <= forgiven; },
+            .on_break = [this](Duration) { ++absences; }};
   }
   std::atomic<bool> is_given = false;
   std::atomic<int> absences = 0, losses = 0;

@@ -39,6 +39,8 @@ enum class Bug {
   go_on_with_other_history,
   newcomer_keeps_quiet,
   trust_without_listening,
+  proof_lifts_any_doubt,
+  verdict_before_catching_up,
   arrive_while_admitting,
   admit_in_any_roster,
   count_newcomer_at_once,

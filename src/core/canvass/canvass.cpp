@@ -11,8 +11,9 @@ namespace {
 
 using Kind = Canvass::Note::Kind;
 
-constexpr std::size_t kSmallJob = 8, kDeputies = 3;  // Machines.
-constexpr std::uint32_t kWithdrawals = 10;           // Some may be lost.
+constexpr std::uint32_t kWithdrawals = 10;    // Some may be lost.
+constexpr std::size_t kAnswersInALease = 64;  // On a link that is nearly full.
+constexpr int kLeasesToCatchUp = 4;           // For a deputy. The asker has turned to others by then.
 constexpr Duration kLongestRound = 100ms;
 constexpr Duration kLongestListening = 1s;  // With a long lease too, a store that often hangs up must be used.
 
@@ -33,6 +34,23 @@ void Canvass::on_contact(Duration absence) {
   doubt();
 }
 
+void Canvass::on_break(Duration absence) {
+  if (planted(Bug::trust_after_absence)) return;
+  if (absence >= terms_.lease / 2) absence_ = std::max(absence_, absence);
+  doubt(length() > 0);  // The proof says nothing of the time before this launcher came.
+}
+
+void Canvass::on_proof() {
+  absence_ = {};
+  if (!own_ || !may_be_proved_) return;
+  is_proved_ = true;
+  if (circle_.kind() != Circle::Kind::few) turn_to(Circle::Kind::few);
+}
+
+void Canvass::on_no_proof() {
+  if (own_ && circle_.kind() == Circle::Kind::few && !is_proved_) turn_to(Circle::Kind::deputies);
+}
+
 void Canvass::on_events(std::span<const Event> events) {
   for (const Event& event : events) {
     const bool was_asked = is_asked();
@@ -50,11 +68,20 @@ void Canvass::on_events(std::span<const Event> events) {
     withheld_.push_back(event);
     if (!was_asked || !is_asked()) introductions_.arrive_at(length());
   }
-  for (const auto& [machine, claim] : std::exchange(ahead_, {})) hear(machine, claim);
+  is_found_in_store_ = true;
+  for_all_claims([this](Claims& ahead) {
+    for (const auto& [machine, claim] : std::exchange(ahead, {})) hear(machine, claim, ahead);
+  });
+}
+
+void Canvass::for_all_claims(const std::function<void(Claims&)>& change) {
+  change(ahead_);
+  for (auto& [machine, inquiry] : for_others_) change(inquiry.ahead);
 }
 
 void Canvass::on_comparison(bool has_lost) {
   if (!std::exchange(has_lost_, has_lost) && has_lost) doubt();
+  is_found_in_store_ = !has_lost;
   is_removed_ = false;
 }
 
@@ -64,15 +91,40 @@ void Canvass::on_removal(bool was_emptied) {
   if (!std::exchange(is_removed_, true)) doubt();
 }
 
-// Deputies get their lease and half as much again. Then this machine asks for itself.
-// The silent do not get a whole new lease, or a store that keeps hanging up would never be used.
-void Canvass::doubt() {
+// The silent do not get a whole new lease, nor does the circle begin anew, or a store that keeps hanging up would never
+// be used. Whoever has seen a loss asks all itself, which also tells them.
+void Canvass::doubt(bool may_be_proved) {
+  using enum Circle::Kind;
   const Duration lease = terms_.lease;
-  const std::vector<std::uint32_t> all = members();
-  const bool has_deputies = !has_lost_ && all.size() > kSmallJob && terms_.machine > all[kDeputies - 1];
-  const Duration most = has_deputies ? 5 * lease / 2 : lease;
-  own_ = begin(own_ ? std::clamp(own_->left, lease / 4, most) : most, {});
+  const bool asks_all = has_lost_ || members().size() <= kSmallJob || (length() == 0 && !terms_.rejoins);
+  may_be_proved_ = !asks_all && (!own_ || may_be_proved_) && (may_be_proved || planted(Bug::proof_lifts_any_doubt));
+  const Circle::Kind narrowest = asks_all ? all : may_be_proved_ ? few : deputies;
+  const bool goes_on = own_ && circle_.kind() >= narrowest;
+  if (!goes_on || is_proved_) circle_ = {narrowest, lease};
+  own_ = begin(goes_on ? std::clamp(own_->left, lease / 4, lease) : lease, {});
+  is_proved_ = false;
+  doubted_round_ = own_->round;
   next_round_ = {};
+}
+
+void Canvass::turn_to(Circle::Kind kind) {
+  circle_ = {kind, terms_.lease};
+  own_ = begin(terms_.lease, {});
+  next_round_ = {};
+}
+
+// A deputy asks for itself.
+void Canvass::widen_circle(const std::vector<std::uint32_t>& members) {
+  using enum Circle::Kind;
+  if (circle_.kind() == few && !is_proved_ && circle_.is_used_up(members.size())) turn_to(deputies);
+  if (circle_.kind() == deputies && (circle_.is_used_up(members.size()) ||
+                                     std::ranges::count(circle_.deputies(members, peers_.size()), terms_.machine) > 0))
+    turn_to(all);
+}
+
+std::vector<std::uint32_t> Canvass::asked_in_person(const std::vector<std::uint32_t>& members) const {
+  if (!own_ || circle_.kind() == Circle::Kind::deputies) return {};
+  return circle_.kind() == Circle::Kind::few ? Circle::few(members, peers_.size(), terms_.machine) : members;
 }
 
 // Nobody knows where to tell a launcher that has read nothing yet.
@@ -91,12 +143,15 @@ void Canvass::on_note(const Note& note) {
   if (note.kind == Kind::withdrawal) {
     withdrawn_.push_back(note.from);
     const bool has_successor = is_member(note.machine) && peers_[note.machine].endpoint != note.from;
-    if (!has_successor && ahead_.erase(note.machine) > 0) hear(note.machine, note.claim);
+    for_all_claims([&](Claims& ahead) {
+      if (!has_successor && ahead.erase(note.machine) > 0) hear(note.machine, note.claim, ahead);
+    });
   }
-  if (note.kind == Kind::request) for_others_.insert_or_assign(note.machine, begin(terms_.lease, note));
+  if (note.kind == Kind::request && for_others_.insert_or_assign(note.machine, begin(terms_.lease, note)).second)
+    allow_for_queue(peers_[note.machine]);
   if (note.kind == Kind::nod) return introductions_.on_nod(note.from, note.claim.length);
   if (note.kind == Kind::introduction)
-    return length() < note.round ? hear(note.machine, note.claim) : send(Kind::nod, note.from, 0, length());
+    return length() < note.round ? hear(note.machine, note.claim, ahead_) : send(Kind::nod, note.from, 0, length());
 
   Peer& peer = peers_[note.machine];
   if (note.from != peer.endpoint) return;
@@ -106,20 +161,48 @@ void Canvass::on_note(const Note& note) {
   if (!is_member(note.machine)) return;  // What an expelled machine believes must not stop the others.
   // That others have the store while this launcher lacks it is no sign of a loss.
   if (note.kind == Kind::answer && note.round == vigil_.round && note.claim.length > length()) return;
-  hear(note.machine, note.claim);
+  if (own_ || note.is_in_store == 0)
+    hear(note.machine, note.claim, ahead_);
+  else
+    compare(note.claim);
   if (note.kind == Kind::withdrawal) peer = {.endpoint = note.from, .answered = UINT64_MAX};  // It learns no more.
   if (note.round > round_ || differs(note.claim)) return;
-  if (note.kind == Kind::answer && note.round >= peer.answered)
-    peer.answered = note.round, peer.was_present = note.was_present != 0;
-  if (note.kind == Kind::verdict && own_ && note.round == own_->round && !has_lost_) own_.reset();
+  if (note.kind == Kind::answer && note.round >= peer.answered) on_answer(note);
+  if (!own_ || note.round < doubted_round_) return;
+  if (note.kind == Kind::verdict && !has_lost_) own_.reset();
+  if (note.kind == Kind::decline) circle_.on_decline();
 }
 
-void Canvass::hear(std::uint32_t machine, const Claim& claim) {
-  if (differs(claim) && !planted(Bug::go_on_with_other_history)) {
-    if (claim.length > acted_length()) withdrawals_ = withdrawals_.value_or(0);
-    has_forked_ |= claim.acted_length <= acted_length() && differs(claim.acted());
-  }
-  if (claim.length > length() && claim.length > ahead_[machine].length) ahead_[machine] = claim;
+// In a large job the answers may be queued behind each other, and behind the requests.
+void Canvass::allow_for_queue(const Peer& heard) {
+  const auto extend = [&](Inquiry& inquiry) {
+    if (heard.answered < inquiry.round) inquiry.left = std::max(inquiry.left, terms_.lease / 2);
+  };
+  if (peers_.size() <= kSmallJob) return;
+  if (heard.answered < heard.asked) pace_.on_progress();
+  if (own_) extend(*own_);
+  for (auto& [machine, inquiry] : for_others_) extend(inquiry);
+}
+
+void Canvass::on_answer(const Note& note) {
+  Peer& peer = peers_[note.machine];
+  if (note.round > peer.answered) allow_for_queue(peer);
+  for (auto& [machine, inquiry] : for_others_)
+    if (peer.answered < inquiry.round && inquiry.round <= note.round && !planted(Bug::verdict_before_catching_up))
+      hear(note.machine, note.claim, inquiry.ahead);
+  peer.answered = note.round;
+  peer.was_present = note.was_present != 0;
+}
+
+void Canvass::compare(const Claim& claim) {
+  if (!differs(claim) || planted(Bug::go_on_with_other_history)) return;
+  if (claim.length > acted_length()) withdrawals_ = withdrawals_.value_or(0);
+  has_forked_ |= claim.acted_length <= acted_length() && differs(claim.acted());
+}
+
+void Canvass::hear(std::uint32_t machine, const Claim& claim, Claims& ahead) {
+  compare(claim);
+  if (claim.length > length() && claim.length > ahead[machine].length) ahead[machine] = claim;
 }
 
 void Canvass::on_refusal(const Note& sent) {
@@ -130,43 +213,71 @@ void Canvass::on_refusal(const Note& sent) {
 void Canvass::give_up(NodeId node) {
   if (raw(node) >= given_up_.size()) return;
   given_up_[raw(node)] = true;
-  if (const std::uint32_t machine = raw(node) / terms_.nodes_per_machine; !is_member(machine)) ahead_.erase(machine);
+  if (const std::uint32_t machine = raw(node) / terms_.nodes_per_machine; !is_member(machine))
+    for_all_claims([machine](Claims& ahead) { ahead.erase(machine); });
 }
 
 Canvass::Effects Canvass::poll(Instant now) {
   if (all_heard_at_) absence_ = std::min<Duration>(absence_, now - *all_heard_at_);
+  if (std::exchange(is_found_in_store_, false)) in_store_at_ = now;
   if (own_ || !for_others_.empty()) {
-    if (now >= next_round_) {
-      // A far longer round means that this launcher was paused, which is nobody's fault.
-      const Duration elapsed = std::min<Duration>(now - std::exchange(round_began_, now), 2 * spacing());
-      // A rejoiner that has read nothing has asked nobody. The log of a running job is empty only until it is put back.
-      if (own_ && own_->round <= round_ && (length() > 0 || !terms_.rejoins)) own_->left -= elapsed;
-      for (auto& [machine, inquiry] : for_others_)
-        if (inquiry.round <= round_) inquiry.left -= elapsed;
-      ++round_;
-      next_round_ = now + spacing();
-    }
     const std::vector<std::uint32_t> all = members();
-    if (own_) mark_the_silent(*own_, all);
-    if (own_ && is_complete(*own_, all)) conclude(*own_, all);
-    std::erase_if(for_others_, [&](const auto& entry) {
-      const Inquiry& inquiry = entry.second;
-      mark_the_silent(inquiry, all);
-      if (!is_complete(inquiry, all)) return false;
-      const bool knows_enough = knows_enough_for(inquiry.request);
-      // A deputy that hears few may be the one that is cut off.
-      if (knows_enough && !has_forked_ && !withdrawals_ && has_majority(inquiry, all) &&
-          (inquiry.request.was_present != 0 || was_present(now) || can_miss_no_write(inquiry, all)))
-        send(Kind::verdict, inquiry.request.from, inquiry.request.round, length());
-      return knows_enough || inquiry.left <= Duration{};
-    });
+    if (own_) widen_circle(all);
+    if (now >= next_round_) begin_round(now, all);
+    if (own_ && circle_.kind() != Circle::Kind::deputies) {
+      const std::vector<std::uint32_t> asked = asked_in_person(all);
+      mark_the_silent(*own_, asked);
+      if ((is_proved_ || circle_.kind() == Circle::Kind::all) && is_complete(*own_, asked)) conclude(*own_, all);
+    }
+    std::erase_if(for_others_, [&](const auto& entry) { return serve(entry.second, all, now); });
     ask(all);
   }
   if (may_act()) absence_ = {};
   const Instant next_note = std::min({introduce(now), keep_vigil(now), withdraw(now)});
-  for (Note& note : notes_) note.was_present = was_present(now);
+  for (Note& note : notes_) {
+    note.was_present = was_present(now);
+    note.is_in_store = !has_lost_ && now < std::max(in_store_at_, confirmed_at_) + terms_.lease;
+  }
   return {std::exchange(notes_, {}), may_act() ? std::exchange(withheld_, {}) : std::vector<Event>(),
           std::min(next_note, own_ || !for_others_.empty() ? next_round_ : kNever)};
+}
+
+// Time counts against the silent only once they have been asked.
+void Canvass::begin_round(Instant now, const std::vector<std::uint32_t>& members) {
+  // A far longer round means that this launcher was paused, which is nobody's fault.
+  const Duration elapsed = std::min<Duration>(now - std::exchange(round_began_, now), 2 * spacing());
+  // A rejoiner that has read nothing has asked nobody. The log of a running job is empty only until it is put back.
+  if (own_ && (length() > 0 || !terms_.rejoins)) {
+    if (own_->round <= round_) circle_.pass(elapsed);
+    if (own_->round <= pace_.last_round() && circle_.kind() != Circle::Kind::deputies) own_->left -= elapsed;
+    widen_circle(members);
+  }
+  for (auto& [machine, inquiry] : for_others_)
+    if (inquiry.round <= pace_.last_round()) inquiry.left -= elapsed;
+  ++round_;
+  next_round_ = now + spacing();
+  const std::size_t unanswered = std::ranges::count_if(peers_, [this](const Peer& peer) {
+    return peer.asked >= pace_.last_round() && peer.asked > std::max(peer.answered, peer.refused);
+  });
+  const bool asks_in_person = own_ && circle_.kind() != Circle::Kind::deputies;
+  pace_.on_round(round_, now, std::max(wanted_for_others(), asks_in_person ? own_->round : 0), unanswered);
+}
+
+// A deputy that hears few may be the one that is cut off.
+bool Canvass::serve(const Inquiry& inquiry, const std::vector<std::uint32_t>& members, Instant now) {
+  const Note& request = inquiry.request;
+  mark_the_silent(inquiry, members);
+  if (!is_complete(inquiry, members)) return false;
+  if (has_forked_ || withdrawals_) return true;
+  if (!has_majority(inquiry, members) ||
+      (request.was_present == 0 && !was_present(now) && !can_miss_no_write(inquiry, members))) {
+    if (inquiry.left > -terms_.lease * std::int64_t(1 + members.size() / kAnswersInALease)) return false;
+    send(Kind::decline, request.from, request.round, length());
+    return true;
+  }
+  if (!knows_enough_for(inquiry)) return inquiry.left <= -kLeasesToCatchUp * terms_.lease;
+  send(Kind::verdict, request.from, request.round, length());
+  return true;
 }
 
 // The store may be back for others while it is away for this launcher. It cannot slow down, since a cut may heal at any
@@ -214,9 +325,12 @@ bool Canvass::wants_confirmation(Instant now) const { return !is_asked() && now 
 Duration Canvass::spacing() const { return std::min(terms_.lease / 8, kLongestRound); }
 
 // The asker may know more than all the others, and be the keeper, which shows them nothing until it has a verdict.
-bool Canvass::knows_enough_for(const Note& request) const {
-  const bool is_asker_ahead = peers_[request.machine].endpoint == request.from && ahead_.contains(request.machine);
-  return ahead_.size() == (is_asker_ahead ? 1 : 0);
+bool Canvass::knows_enough_for(const Inquiry& inquiry) const {
+  const Note& request = inquiry.request;
+  const auto names_only_the_asker = [&](const Claims& ahead) {
+    return ahead.size() == (peers_[request.machine].endpoint == request.from ? ahead.count(request.machine) : 0);
+  };
+  return names_only_the_asker(ahead_) && names_only_the_asker(inquiry.ahead);
 }
 
 // A machine that hears few may be the one that is cut off.
@@ -225,18 +339,32 @@ void Canvass::mark_the_silent(const Inquiry& inquiry, const std::vector<std::uin
   for (const std::uint32_t machine : members) peers_[machine].is_silent = peers_[machine].answered < inquiry.round;
 }
 
-void Canvass::ask(const std::vector<std::uint32_t>& members) {
-  const bool has_deputies = own_ && own_->left > terms_.lease;
-  std::uint64_t wanted = own_ && !has_deputies ? own_->round : 0;
+std::uint64_t Canvass::wanted_for_others() const {
+  std::uint64_t wanted = 0;
   for (const auto& [machine, inquiry] : for_others_) wanted = std::max(wanted, std::min(inquiry.round, round_));
-  for (std::size_t i = 0; i < members.size(); ++i) {
-    Peer& peer = peers_[members[i]];
-    if (is_self(members[i]) || peer.endpoint == Endpoint{}) continue;
-    if (has_deputies && i < kDeputies && std::exchange(peer.requested, own_->round) != own_->round)
-      send(Kind::request, peer.endpoint, own_->round, length());
-    if (peer.answered < wanted && std::exchange(peer.asked, round_) != round_)
-      send(Kind::question, peer.endpoint, round_, length());
-  }
+  return wanted;
+}
+
+// A launcher that the log has only just named is asked at once.
+void Canvass::ask(const std::vector<std::uint32_t>& members) {
+  const auto can_be_asked = [this](std::uint32_t machine) {
+    return !is_self(machine) && peers_[machine].endpoint != Endpoint{};
+  };
+  const auto put_question = [&](const std::vector<std::uint32_t>& machines, std::uint64_t wanted) {
+    for (const std::uint32_t machine : machines) {
+      Peer& peer = peers_[machine];
+      const bool is_due = pace_.last_round() == round_ || (peer.asked < wanted && wanted <= pace_.last_round());
+      if (can_be_asked(machine) && peer.answered < wanted && is_due && std::exchange(peer.asked, round_) != round_)
+        send(Kind::question, peer.endpoint, round_, length());
+    }
+  };
+  put_question(members, wanted_for_others());
+  if (!own_) return;
+  put_question(asked_in_person(members), own_->round);
+  if (circle_.kind() != Circle::Kind::deputies) return;
+  for (const std::uint32_t machine : circle_.deputies(members, peers_.size()))
+    if (can_be_asked(machine) && std::exchange(peers_[machine].requested, own_->round) != own_->round)
+      send(Kind::request, peers_[machine].endpoint, own_->round, length());
 }
 
 // A machine that has not said where it answers is waited for only by a rejoiner, which may have yet to read that.
@@ -320,6 +448,7 @@ bool Canvass::may_act() const {
 
 std::vector<std::uint32_t> Canvass::awaited() const {
   std::vector<std::uint32_t> machines;
+  if (own_ && circle_.kind() == Circle::Kind::few && ahead_.empty()) return machines;  // It waits for the store.
   for (std::uint32_t machine = 0; machine < peers_.size(); ++machine)
     if (ahead_.contains(machine) ||
         (own_ && ahead_.empty() && is_member(machine) && !is_self(machine) && peers_[machine].answered < own_->round))

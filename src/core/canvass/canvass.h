@@ -21,14 +21,21 @@
 //    the launchers have exited while none is merely silent. That does not go for a store that has lost more than the
 //    end of a run removes. Nor can an operator know what the silent did: with the store gone, those who are given up
 //    still count for the majority, and as silent.
-//
-// In a large job a launcher has a few others ask for it, so that an absence of all costs only a few notes for each.
+// 6. Lateness causes no more notes. In a large job a launcher asks only a few while the store seeks a proof that it has
+//    lost nothing. Without one it has deputies ask for it (circle.h), so that an absence of all costs a few notes for
+//    each. Questions are repeated the more rarely the more are unanswered (question_pace.h), and nobody passes for
+//    silent while answers keep coming.
+// 7. A goal does not move. That another has just read more in the store holds up only a launcher that is in doubt
+//    itself, and the verdict for which that other was asked.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 
+#include "core/canvass/circle.h"
 #include "core/canvass/introductions.h"
+#include "core/canvass/question_pace.h"
 #include "core/canvass/run_fate.h"
 #include "core/view/log_digest.h"
 #include "core/view/view.h"
@@ -45,14 +52,16 @@ class Canvass {
     Claim acted() const { return {acted_length, acted_digest, acted_length, acted_digest}; }
   };
   // It may be lost, late or repeated. A request asks its receiver to ask everybody, and to give its verdict once it
-  // knows as much as any of them.
+  // knows as much as any of them. It declines if too few answer.
   struct Note {
-    enum class Kind : std::uint32_t { question, answer, request, verdict, introduction, nod, withdrawal } kind{};
+    enum class Kind : std::uint32_t { question, answer, request, verdict, introduction, nod, withdrawal, decline };
+    Kind kind{};
     std::uint32_t machine = 0;  // The sender's.
     Endpoint from, to;
     std::uint64_t round = 0;  // The asker's. In an introduction, Introductions::arrival.
     Claim claim;
-    std::uint64_t was_present = 0;  // Unless 0, the sender has had the store within a lease.
+    std::uint32_t was_present = 0;  // Unless 0, the sender has had the store within a lease.
+    std::uint32_t is_in_store = 0;  // Unless 0, it has found all of its log there within a lease, if after an absence.
   };
   struct Terms {
     std::vector<std::uint32_t> node_of;
@@ -74,7 +83,10 @@ class Canvass {
   // The store has just answered, for the first time in so long. This comes before the events that it gave.
   // Duration::max() stands for a break of no known length.
   void on_contact(Duration absence);
-  void on_proof() { absence_ = {}; }  // The store has lost nothing in any absence since this last could act.
+  // In place of that: its connection has broken, and it will try to prove that it has lost nothing.
+  void on_break(Duration absence);
+  void on_proof();     // It has lost nothing in any absence since this last could act.
+  void on_no_proof();  // One may yet come, but is not worth waiting for.
   void on_events(std::span<const Event> events);
   // Whether the store lacks events that it has delivered, or has others in their place.
   void on_comparison(bool has_lost);
@@ -98,6 +110,7 @@ class Canvass {
   std::vector<std::uint32_t> awaited() const;      // The machines that know more, or else that have not answered.
 
  private:
+  using Claims = std::map<std::uint32_t, Claim>;  // By machine. Invariant: each is longer than this log.
   struct Peer {
     Endpoint endpoint;
     std::uint64_t asked = 0, requested = 0, answered = 0, refused = 0;  // The latest rounds.
@@ -110,13 +123,24 @@ class Canvass {
     Duration left_after_listening;
     Duration left_for_the_silent = {};  // When only so much is left, those who were silent before have had their time.
     Note request{};                     // If it is for another.
+    Claims ahead{};                     // Then also what the answers have named.
   };
 
-  void doubt();
+  void doubt(bool may_be_proved = false);
+  void turn_to(Circle::Kind kind);
+  void widen_circle(const std::vector<std::uint32_t>& members);
+  std::vector<std::uint32_t> asked_in_person(const std::vector<std::uint32_t>& members) const;
+  void begin_round(Instant now, const std::vector<std::uint32_t>& members);
+  bool serve(const Inquiry& inquiry, const std::vector<std::uint32_t>& members, Instant now);  // Whether it is over.
+  void allow_for_queue(const Peer& heard);
+  void on_answer(const Note& note);
+  std::uint64_t wanted_for_others() const;  // The round.
   Inquiry begin(Duration time, const Note& request) const;
   void mark_the_silent(const Inquiry& inquiry, const std::vector<std::uint32_t>& members);
-  bool knows_enough_for(const Note& request) const;
-  void hear(std::uint32_t machine, const Claim& claim);
+  bool knows_enough_for(const Inquiry& inquiry) const;
+  void compare(const Claim& claim);
+  void hear(std::uint32_t machine, const Claim& claim, Claims& ahead);
+  void for_all_claims(const std::function<void(Claims&)>& change);
   Instant introduce(Instant now);   // Returns when to do so next.
   Instant keep_vigil(Instant now);  // Likewise.
   Instant withdraw(Instant now);    // Likewise.
@@ -149,16 +173,21 @@ class Canvass {
   View view_;
   std::vector<LogDigest> digests_{LogDigest{}};  // Of the first so many events.
   std::vector<Event> withheld_;
-  std::vector<Peer> peers_;               // By machine.
-  std::vector<bool> given_up_;            // By node.
-  std::map<std::uint32_t, Claim> ahead_;  // By machine. Invariant: each is longer than this log.
+  std::vector<Peer> peers_;     // By machine.
+  std::vector<bool> given_up_;  // By node.
+  Claims ahead_;                // That hold this launcher up.
   std::optional<Inquiry> own_;
+  Circle circle_{Circle::Kind::all, terms_.lease};  // These four are of that inquiry.
+  std::uint64_t doubted_round_ = 0;                 // Requests of this round or a later one count.
+  bool may_be_proved_ = false, is_proved_ = false;
   std::map<std::uint32_t, Inquiry> for_others_;
   std::uint64_t round_;
   Instant round_began_, next_round_;
+  QuestionPace pace_{spacing(), terms_.lease, peers_.size()};
   Introductions introductions_;
-  Instant confirmed_at_, introduced_at_;
-  Duration absence_{};  // The longest since it last could act.
+  Instant confirmed_at_, introduced_at_, in_store_at_;
+  bool is_found_in_store_ = false;  // Since the last poll.
+  Duration absence_{};              // The longest since it last could act.
   struct Vigil {
     std::uint64_t round = 0;
     Instant began;
