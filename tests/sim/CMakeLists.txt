@@ -87,10 +87,6 @@ endforeach()
 add_test(NAME sim.trusted_clock_stands_still
          COMMAND sim_scenarios --gtest_also_run_disabled_tests --gtest_filter=*FrozenClock.DISABLED_*/0)
 set_tests_properties(sim.trusted_clock_stands_still PROPERTIES PASS_REGULAR_EXPRESSION "is missing, though it had been confirmed")
-# Another: a job that waits for good.
-add_test(NAME sim.passing_strain_excuses_for_good
-         COMMAND sim_scenarios --gtest_also_run_disabled_tests --gtest_filter=*Half.DISABLED_OneOfTwoStrangers*/0)
-set_tests_properties(sim.passing_strain_excuses_for_good PROPERTIES PASS_REGULAR_EXPRESSION "both are still in the job")
 add_test(NAME sim.doubted_clocks COMMAND ferry-sim --seeds ${mixed_seeds} -j 4)
 set_tests_properties(sim.doubted_clocks PROPERTIES ENVIRONMENT SIM_DOUBT_CLOCKS=1)
 foreach(campaign mixed machines returns)

@@ -209,8 +209,7 @@ TEST_P(Half, BetweenTwoStrangersOneOfThemGoes) {
   EXPECT_EQ(job->view().failures(), 1);
 }
 
-// An expected failure: journal/bugs/passing_strain_excuses_for_good.md.
-TEST_P(Half, DISABLED_OneOfTwoStrangersGoesThoughTheirMachinesWereStrainedForAWhile) {
+TEST_P(Half, OneOfTwoStrangersGoesThoughTheirMachinesWereStrainedForAWhile) {
   Config config{.node_of = {0, 1, 2, 3}, .nodes_per_machine = 2};
   config.rules.mirror_width = 1;
   start(config);

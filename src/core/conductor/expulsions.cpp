@@ -5,6 +5,8 @@ namespace {
 
 // A launcher that outlives its agent knows why that has ended, so it gets this long to be the first to say so.
 constexpr Duration kTimeToReport = 250ms;
+// A connection that is stuck has been replaced, and the new one has had its chance, well within so many.
+constexpr int kLeasesExcusedByStrain = 56;
 
 }  // namespace
 
@@ -158,7 +160,7 @@ bool Expulsions::may_be_needed(NodeId node, Instant now) const {
 bool Expulsions::must_give_way(NodeId node, Instant now) const {
   if (!hearing_.is_beyond_doubt(now)) return true;
   // A connection can stay stuck for long after the strain that stopped it. A stuck lane is no doing of that.
-  const Duration unheard_for = liveness_.silence(node, now) - 2 * lease();
+  const Duration unheard_for = std::min(liveness_.silence(node, now) - 2 * lease(), kLeasesExcusedByStrain * lease());
   if (!liveness_.is_unfit(node) && liveness_.strain().vouches_for(node, unheard_for, now)) return true;
   if (view_.node(node).has_ranks && !view_.node(self_).has_ranks) return true;  // This agent has no ranks to lose.
   // Of two machines that have lost touch, only one may go. A half-failure takes a while to silence each node.

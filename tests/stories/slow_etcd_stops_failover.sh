@@ -1,6 +1,5 @@
 #!/bin/bash
-# Every answer of --etcd comes after 2 s. A machine crashes, and its memory is never taken over. With CONTROL=1 answers come at once.
-# Cause: each success sets the client's limit back to 1.5 s, so no two requests in a row succeed.
+# Every answer of --etcd comes after 2 s, and a machine crashes. Its memory must be taken over. With CONTROL=1 answers come at once.
 # shellcheck source=tests/support/word_job.sh
 source "$(dirname "$0")/../support/word_job.sh"
 in_own_namespaces "$@"
