@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <list>
 #include <optional>
+#include <utility>
 
 namespace ferry {
 namespace {
@@ -16,8 +17,11 @@ using Kind = EtcdError::Kind;
 // A hung member costs this much. The limit doubles, three times at most, whenever all members have failed in turn.
 constexpr Duration kFirstLimit = 1500ms, kLongestLimit = 8 * kFirstLimit;
 constexpr Duration kScoutEvery = 400ms, kLimitAside = 5s;
+// A login costs etcd a tenth of a second of a core, even if the client has hung up, and all machines may log in at
+// once.
+constexpr Duration kLimitOfLogin = 60s;
 constexpr int kHttpOk = 200, kHttpNotFound = 404, kHttpServerError = 500;
-constexpr int kGrpcNotFound = 5, kGrpcPermissionDenied = 7;
+constexpr int kGrpcNotFound = 5, kGrpcPermissionDenied = 7, kGrpcUnauthenticated = 16;
 constexpr char kAuthenticate[] = "auth/authenticate";
 constexpr char kTransferLeadership[] = "maintenance/transfer-leadership";  // Only its reply has no header.
 
@@ -131,6 +135,8 @@ struct EtcdClient::Transfer {
     curl_easy_getinfo(easy, CURLINFO_RESPONSE_CODE, &status);
     return status;
   }
+  // One that refuses for want of a password counts too. One without a leader gives a server error.
+  bool has_found_member() const { return result == CURLE_OK && status() < kHttpServerError; }
   bool is_connected() const {
     long sent = 0;
     curl_easy_getinfo(easy, CURLINFO_REQUEST_SIZE, &sent);
@@ -270,7 +276,6 @@ void EtcdClient::change_member() {
     member_ = known_members() + spares_tried_++ % access_.spares;
   else
     member_ = member_ + 1 < known_members() ? member_ + 1 : 0;
-  token_.clear();
   watch_.reset();
 }
 
@@ -327,10 +332,14 @@ void EtcdClient::log_in() {
 Json EtcdClient::exchange(const std::string& path, const Json& request, std::optional<Duration> patience) {
   const std::size_t doublings = std::min<std::size_t>(failures_in_a_row_ / known_members(), 3);
   const Instant began = Clock::now();
-  const auto transfer = start(member_, path, request, std::max(usual_limit(), kFirstLimit * (1 << doublings)));
-  finish(*transfer, patience);
+  const Duration limit = std::max(usual_limit(), kFirstLimit * (1 << doublings));
+  const auto transfer = start(member_, path, request, path == kAuthenticate ? kLimitOfLogin : limit);
+  path == kAuthenticate ? finish_login(*transfer, limit) : finish(*transfer, patience);
 
   if (const CURLcode code = *transfer->result; code != CURLE_OK) {
+    // A member that has gone back holds a request until it has reached the place at which the token was made.
+    const bool answers_scouts = !uses_scouts_ || (has_found_member_ && failures_in_a_row_ > 0);
+    if (code == CURLE_OPERATION_TIMEDOUT && answers_scouts) token_.clear();
     const std::string detail = *transfer->error ? transfer->error : curl_easy_strerror(code);
     fail(is_about_certificates(code, detail) ? Kind::refused : Kind::unavailable, detail);
   }
@@ -354,6 +363,7 @@ Json EtcdClient::exchange(const std::string& path, const Json& request, std::opt
     if (message.find("space exceeded") != message.npos) throw EtcdError(Kind::full, message);
     const bool refused = code == kGrpcPermissionDenied || message.find("authentication") != message.npos ||
                          message.find("user name") != message.npos;
+    if (refused || code == kGrpcUnauthenticated || message.find("auth") != message.npos) token_.clear();
     fail(refused ? Kind::refused : Kind::unavailable, message);
   }
   if (char* ip = nullptr; curl_easy_getinfo(transfer->easy, CURLINFO_LOCAL_IP, &ip) == CURLE_OK && ip && *ip)
@@ -366,7 +376,24 @@ Json EtcdClient::exchange(const std::string& path, const Json& request, std::opt
 
 Duration EtcdClient::usual_limit() const { return std::clamp(3 * pace_, kFirstLimit, kLongestLimit); }
 
-// A scout that is refused for want of a password has found a member too. One without a leader gives a server error.
+std::unique_ptr<EtcdClient::Transfer> EtcdClient::start_scout(std::size_t member, Duration limit) {
+  return start(member, "kv/range", {{"key", to_base64("/ferry/")}}, limit, WithToken::no);
+}
+
+// A login keeps its place in the member's queue for as long as that answers a scout.
+void EtcdClient::finish_login(const Transfer& transfer, Duration limit) {
+  std::unique_ptr<Transfer> scout;
+  Instant scout_at = Clock::now() + kScoutEvery;
+  for (advance(); !transfer.result; wait(kScoutEvery)) {
+    if (cancelled_) throw EtcdError(Kind::unavailable, "cancelled");
+    if (scout && scout->result && !std::exchange(scout, nullptr)->has_found_member())
+      fail(Kind::unavailable, "no answer");
+    if (scout || Clock::now() < scout_at) continue;
+    scout = start_scout(member_, limit);
+    scout_at = Clock::now() + limit;
+  }
+}
+
 // A request that is only late has its scouts one by one, since all clients' are late when etcd is overloaded. For
 // that reason too, a member that has taken a scout's call gets no other meanwhile.
 void EtcdClient::finish(const Transfer& transfer, std::optional<Duration> patience) {
@@ -378,7 +405,7 @@ void EtcdClient::finish(const Transfer& transfer, std::optional<Duration> patien
   for (advance(); !transfer.result; wait(std::clamp<Duration>(scout_at - Clock::now(), 0s, 1s))) {
     if (cancelled_) throw EtcdError(Kind::unavailable, "cancelled");
     for (const auto& [member, scout] : scouts) {
-      if (scout->result != CURLE_OK || scout->status() >= kHttpServerError) continue;
+      if (!scout->has_found_member()) continue;
       const EtcdError error(Kind::unavailable, "etcd at " + access_.urls[member_] + ": no answer");
       change_member();
       member_ = member, has_found_member_ = true;
@@ -388,13 +415,12 @@ void EtcdClient::finish(const Transfer& transfer, std::optional<Duration> patien
     if (Clock::now() < scout_at) continue;
     scout_at = Clock::now() + kScoutEvery;
     for (std::size_t count = asks_all ? known_members() : 1; count > 0; --count, ++scouted) {
-      const std::size_t member = asks_all ? scouted % known_members()
-                                          : (member_ + 1 + scouted % (known_members() - 1)) % known_members();
+      const std::size_t member =
+          asks_all ? scouted % known_members() : (member_ + 1 + scouted % (known_members() - 1)) % known_members();
       const auto has_reached_it = [member](const auto& scout) {
         return scout.first == member && scout.second->is_connected();
       };
-      if (std::ranges::none_of(scouts, has_reached_it))
-        scouts.emplace_back(member, start(member, "kv/range", {{"key", to_base64("/ferry/")}}, kFirstLimit));
+      if (std::ranges::none_of(scouts, has_reached_it)) scouts.emplace_back(member, start_scout(member, kFirstLimit));
     }
   }
 }
@@ -408,7 +434,7 @@ void EtcdClient::fail(Kind kind, const std::string& why) {
 }
 
 std::unique_ptr<EtcdClient::Transfer> EtcdClient::start(std::size_t member, const std::string& path,
-                                                        const Json& request, Duration limit) {
+                                                        const Json& request, Duration limit, WithToken with_token) {
   auto transfer = std::make_unique<Transfer>(multi_.get());
   const auto set = [&](CURLoption option, auto value) { curl_easy_setopt(transfer->easy, option, value); };
   const auto add_header = [&](const std::string& line) {
@@ -416,7 +442,7 @@ std::unique_ptr<EtcdClient::Transfer> EtcdClient::start(std::size_t member, cons
   };
   add_header("Expect:");
   add_header("Grpc-Metadata-Hasleader: true");  // A member without a quorum then says so, and does not just wait.
-  if (!token_.empty()) add_header("Authorization: " + token_);
+  if (!token_.empty() && with_token == WithToken::yes) add_header("Authorization: " + token_);
 
   std::string url = access_.urls[member];
   if (!url.ends_with('/')) url += '/';

@@ -125,7 +125,11 @@ class EtcdClient {
   // Every reply is read through this. One that is not shaped like etcd's counts as none.
   template <class Read>
   std::invoke_result_t<Read, const Json&> decode(const Json& reply, Read read);
-  std::unique_ptr<Transfer> start(std::size_t member, const std::string& path, const Json& request, Duration limit);
+  enum class WithToken { no, yes };
+  std::unique_ptr<Transfer> start(std::size_t member, const std::string& path, const Json& request, Duration limit,
+                                  WithToken with_token = WithToken::yes);
+  std::unique_ptr<Transfer> start_scout(std::size_t member, Duration limit);
+  void finish_login(const Transfer& transfer, Duration limit);
   void set_aside(std::unique_ptr<Transfer> transfer, std::function<void(std::string_view)> on_reply);
   void finish(const Transfer& transfer, std::optional<Duration> patience);
   [[noreturn]] void fail(EtcdError::Kind kind, const std::string& why);
@@ -141,7 +145,8 @@ class EtcdClient {
   bool sends_only_once_ = false, follows_pace_ = false;
   Duration pace_{};  // The slowest of the last few answers.
   Instant connected_at_;
-  std::string token_, local_address_;
+  std::string token_;  // Every member takes it, so it is kept until one does not.
+  std::string local_address_;
   std::unique_ptr<Transfer> watch_;
   Watcher watcher_;
   std::list<std::pair<std::unique_ptr<Transfer>, std::function<void(std::string_view)>>> asides_;
