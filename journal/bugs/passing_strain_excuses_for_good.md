@@ -1,4 +1,4 @@
-# Open: a passing strain keeps a half-failed node in the job for good
+# A passing strain kept a half-failed node in the job for good
 
 **Found by** `SIM_SLOW_LINKS=1 SIM_LARGE_SHARDS=1 ferry-sim --seed 410535415`, and `SIM_SLOW_LINKS=1` with 410912398, at `a403c81a`.
 
@@ -9,7 +9,7 @@ just after the two have begun to count each other as silent. Neither is ever exp
 That window grows with the silence, so one sign of life counts for ever. Both nodes keep answering `miss` with `present` in the log, so neither runs out of time.
 It needs several nodes a machine: a blocked path's own pings do not vouch. It may also be why [a half-failed machine keeps a node](half_failed_machine_keeps_a_node.md).
 
-**What was tried.** With the window bounded by `56 * lease()`, both seeds and all 20 runs of the scenario pass, and so do the stories of half-failures, strain, crowding and overload.
-It was not kept, since it was not tried on real links. There TCP can back off for longer than that after an overload, and a healthy node would then be expelled.
+**Fix.** The window is at most 56 leases. That was first tried and left out, since TCP can back off for longer after an overload, and a healthy node would then be expelled.
+But a dead connection is now [replaced within 16 leases](bbr_keeps_connection_crawling.md). The bound has not been tried on the links of real machines. The other excuses for silence still have no common bound.
 
-**Test.** `sim.passing_strain_excuses_for_good`.
+**Test.** `Half.OneOfTwoStrangersGoesThoughTheirMachinesWereStrainedForAWhile` in the simulator.
