@@ -65,6 +65,7 @@ A page tells what was known when it was written. [The architecture](../docs/inte
 |---|---|
 | [view-store](view-store.md) | Agreeing through a log of events |
 | [recall](recall.md) | Launchers ask each other what they know |
+| [storms-among-launchers](storms-among-launchers.md) | Lateness causes no more notes |
 | [introductions](introductions.md) | A launcher that nobody would ask introduces itself |
 | [who-belongs](who-belongs.md) | Who belongs to a job |
 | [secret-under-mpi](secret-under-mpi.md) | Handing out the secret under MPI |

@@ -5,7 +5,6 @@ One page for each bug: how it showed, its cause, its fix, its test, what the fix
 
 ## Open
 
-- [Open: a passing strain keeps a half-failed node in the job for good](passing_strain_excuses_for_good.md)
 - [Open: the check takes a rank's two shards for one memory](check_takes_two_shards_for_one.md)
 These are the [known issues](../../docs/known-issues.md).
 
@@ -38,7 +37,6 @@ These are the [known issues](../../docs/known-issues.md).
 - [Open: faults with only a short respite between them count as one](short_respite_joins_two_faults.md)
 - [Open: a wait for a silent word outlasts its limit](silent_word_outlasts_limit.md)
 - [Open: three seeds of the simulator break its bounds on time](simulator_runs_out_of_time.md)
-- [Open: an etcd whose every answer takes 2 s allows no failover](slow_etcd_stops_failover.md)
 - [Open: a sound newcomer is refused](sound_newcomer_is_refused.md)
 - [Open: a stranger can spoil the log in etcd](stranger_deletes_log_in_etcd.md)
 - [Open: stray call is misread](stray_call_is_misread.md)
@@ -59,6 +57,11 @@ Each page has the argument. Users find these under [what is not promised](../../
 
 ## Mended, in whole or as far as the page says
 
+- [A late answer of etcd started a storm among launchers](late_etcd_starts_storm.md)
+- [A launcher that had never lost etcd was held by the doubts of others](canvass_of_others_holds_launcher.md)
+- [An etcd whose every answer took 2 s allowed no failover](slow_etcd_stops_failover.md)
+- [A hiccup of an etcd with a password started a storm of logins](etcd_with_password_drowns_in_logins.md)
+- [A passing strain kept a half-failed node in the job for good](passing_strain_excuses_for_good.md)
 - [A pause failed a pool with scatters](pause_fails_pool_with_scatters.md)
 - [A pool vouched for its sums after it had seen a run differ](pool_forgets_run_that_differed.md)
 - [ferry_abandon waited when the rank had no mappings left](abandon_waits_without_mappings.md)
