@@ -9,7 +9,7 @@
 namespace ferry {
 
 // Changes whenever shared memory or the wire format does.
-inline constexpr std::uint64_t kProtocolVersion = 0x6665727279'002a;
+inline constexpr std::uint64_t kProtocolVersion = 0x6665727279'002b;
 
 struct Greeting {
   std::uint64_t version = kProtocolVersion;
