@@ -610,7 +610,8 @@ ferry_status ferry_pointer(ferry_address at, void** pointer);
 /* A mutex is a zeroed, aligned 8-byte word of exposed memory. Unlocking begins with a fence.
  * Taking it over from a failed rank gives FERRY_ERR_RANKS_FAILED, with the mutex held. So does taking one that was
  * locked when its segment was saved. Any thread of the holder may unlock it.
- * Locking waits while the mutex changes hands. What the caller must do when either call runs out of time:
+ * Locking waits while the mutex changes hands, and each new hold has a timeout of its own. A rank that has kept another
+ * waiting lets it in before it locks again, for at most 0.5 s. What the caller must do when a call runs out of time:
  *  - ferry_lock gave FERRY_ERR_UNREACHABLE, as it does once every attempt for FERRY_TIMEOUT has found the same live rank,
  *    or one has had no answer. Nothing is held, now or later: call again, or give up.
  *  - ferry_unlock gave that, or FERRY_ERR_TIMEOUT. The mutex may still be held, but must not be relied on: the same

@@ -159,6 +159,7 @@ A page tells what was known when it was written. [The architecture](../docs/inte
 | [armci](armci.md) | Global Arrays and NWChem, and starting under MPI |
 | [slabs](slabs.md) | Making and freeing arrays of uneven sizes |
 | [calls-without-a-group](calls-without-a-group.md) | Whether a call of `libarmci` means the default group or the world |
+| [marks-on-mutexes](marks-on-mutexes.md) | How a waiter gets in behind a rank that locks again and again |
 | [tamm](tamm.md) | TAMM on `libarmci`: what ComEx allows, Global Arrays by CMake, and times against MPI-PR |
 
 | Running and watching a job | |

@@ -9,7 +9,6 @@ One page for each bug: how it showed, its cause, its fix, its test, what the fix
 These are the [known issues](../../docs/known-issues.md).
 
 - [Open: the zeros of absent tiles have one sign](absent_tiles_have_one_sign.md)
-- [Open: the check blames a lock that missed a change of hands](check_misses_unseen_change_of_hands.md)
 - [Open: a short cut doubles the time to expel a dead machine](cut_doubles_time_to_expel.md)
 - [Open: collectives wait without limit for a rank that a debugger holds](debugged_rank_hangs_collective.md)
 - [Open: a deleted run and a crash pass for the end of the job](deleted_run_and_crash_pass_for_end.md)
@@ -85,6 +84,8 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A moved `--output-dir` kept ranks and heirs out](broken_log_keeps_rank_out.md)
 - [`lowest_eigenpairs` gave an excited state](excited_state_passes_for_lowest.md)
 - [Global Arrays' norms and its barrier of ghost cells mixed two groups](ga_norm_mixes_groups.md)
+- [The check blamed a lock that missed a change of hands](check_misses_unseen_change_of_hands.md)
+- [A rank that locked again and again shut the others out of GA_Lock](relocking_rank_shuts_out_ga_lock.md)
 - [Creating mutexes hung beside an MPI transfer](armci_create_mutexes_stops_mpi.md)
 - [ARMCI_Finalize outlasted FERRY_GIVE_UP](armci_finalize_outlasts_give_up.md)
 - [libarmci's group calls did not fence](armci_group_create_does_not_fence.md)

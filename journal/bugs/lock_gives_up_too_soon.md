@@ -23,6 +23,8 @@ And after a hold of half a timeout or more, the rank's next `ferry_lock` of that
 
 Afterwards `check.local` passed 7 times of 7, `check.machines` 5 of 5 and `check.arrivals` 8 of 8, with one or two jobs at a time. So few runs cannot show that an alarm of one run in fifty has gone.
 
+The leeway and the rest have since [given way to marks](../marks-on-mutexes.md), and their tests with them.
+
 **Tests.** `faults.AWaiter.CountsFrom*` and `faults.Mutexes.ARankThatKeptOneForLongLetsEveryWaiterAskBeforeItLocksAgain` fail without the fix.
 In `ASecondHoldGivesAWaiterNoSecondTimeout` the waiter now nearly always gets in between. So `AWaiter.GivesNoSecondTimeoutToARankThatLocksAgainAndAgain` has the same limits, and swaps the word so that it cannot.
 

@@ -1,15 +1,12 @@
 // Read-modify-write, and mutexes.
 #include <armcix.h>
 
-#include <algorithm>
 #include <utility>
 
 #include "armci/completion.h"
 #include "armci/memory.h"
 #include "armci/waiting.h"
 
-// A mutex is a word that is 1 while it is held. This is not ferry_lock, which has no way to try once, and would keep
-// MPI from making progress; what that adds, taking over from a failed rank, cannot happen under MPI.
 struct armcix_mutex_hdl_s {
   ferry_segment words;
   ARMCI_Group group;  // Our own copy: the caller may free theirs first.
@@ -31,9 +28,19 @@ std::int64_t update(Atomic atomic, ferry_address at, ferry_type type, std::int64
 
 armcix_mutex_hdl_t default_mutexes;
 
-std::int64_t swap_mutex(armcix_mutex_hdl_t set, int mutex, int rank, std::int64_t value) {
+ferry_address word_of(armcix_mutex_hdl_t set, int mutex, int rank) {
   if (!set) fail("no mutexes have been created");
-  return update(ferry_swap, {set->words, rank, mutex * sizeof value}, FERRY_INT64, value);
+  return {set->words, rank, mutex * sizeof(std::int64_t)};
+}
+
+bool try_lock(ferry_address word) {
+  keep_mpi_moving();
+  int taken = 0;
+  patiently([&] {
+    const ferry_status status = ferry_try_lock(word, &taken);
+    return status == FERRY_ERR_STATE ? FERRY_OK : status;  // This thread has it already.
+  });
+  return taken;
 }
 
 }  // namespace
@@ -76,24 +83,24 @@ int ARMCIX_Destroy_mutexes_hdl(armcix_mutex_hdl_t set) {
   return 0;
 }
 
-int ARMCIX_Trylock_hdl(armcix_mutex_hdl_t set, int mutex, int rank) { return swap_mutex(set, mutex, rank, 1); }
+int ARMCIX_Trylock_hdl(armcix_mutex_hdl_t set, int mutex, int rank) { return !try_lock(word_of(set, mutex, rank)); }
 
-// Every attempt keeps agents awake for a while, so attempts grow rare in a long wait. MPI is served in between.
+// A holder is waited for without limit. Only a silent node makes a try time out, so that is what tells the two apart.
 void ARMCIX_Lock_hdl(armcix_mutex_hdl_t set, int mutex, int rank) {
-  using namespace ferry;
-  const Instant began = Clock::now();
-  for (armci::Backoff backoff; swap_mutex(set, mutex, rank, 1);) {
-    const Instant now = Clock::now(), next_attempt = now + std::min<Duration>((now - began) / 64, 50ms);
-    do {
-      if (may_call_mpi()) let_mpi_progress();
-      backoff.pause();
-    } while (Clock::now() < next_attempt);
+  const ferry_address word = word_of(set, mutex, rank);
+  while (!try_lock(word)) {
+    is_in_lock = true;
+    const ferry_status status = ferry_lock(word);
+    is_in_lock = false;
+    if (status == FERRY_OK) return;
+    if (status != FERRY_ERR_UNREACHABLE) fail(ferry_last_error());
   }
 }
 
 void ARMCIX_Unlock_hdl(armcix_mutex_hdl_t set, int mutex, int rank) {
+  keep_mpi_moving();
   fence_all();
-  if (!swap_mutex(set, mutex, rank, 0)) fail("unlocking a mutex that was not locked");
+  patiently([&] { return ferry_unlock(word_of(set, mutex, rank)); });
 }
 
 int ARMCI_Create_mutexes(int count) {

@@ -1,5 +1,6 @@
 #include "armci/job.h"
 
+#include <armcix.h>
 #include <sys/ioctl.h>
 #include <unistd.h>
 
@@ -53,6 +54,7 @@ void start_ferry(MPI_Comm comm) {
   ferry_want_guesses();
   ferry_want_standby(false);
   const ferry_status status = ferry_init_mpi(comm);
+  ferry_set_progress([] { is_in_lock ? ARMCIX_Progress() : ferry_mpi_progress_(); });
   ferry_want_standby(true);
   if (choose_expel) unsetenv("FERRY_EXPEL");
   if (choose_limit) unsetenv("FERRY_ACCEPT_CPU_LIMIT");

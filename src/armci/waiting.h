@@ -62,6 +62,9 @@ inline void let_mpi_progress() {
 
 bool may_call_mpi();  // Whether this thread may, now.
 
+// ARMCI_Lock lets MPI progress even with MPI_THREAD_SERIALIZED, which ferry's own waits do not.
+inline thread_local bool is_in_lock = false;
+
 // For every call with which a program can poll for what another rank does. It lets MPI progress now and then.
 void keep_mpi_moving();
 

@@ -194,23 +194,30 @@ TEST(Mutexes, AWaiterAsksRarelyForOneThatIsKept) {
   EXPECT_LT(job.counter(0, &ferry_counters::requests_served) - before, 200u);
 }
 
-// The waiter may get in between the two holds. A second timeout would end after 18 s.
-TEST(Mutexes, ASecondHoldGivesAWaiterNoSecondTimeout) {
+// Rank 0 unlocks and is back within a microsecond, until rank 1 has been in.
+TEST(Mutexes, ARankThatLocksAgainAndAgainLetsAWaiterIn) {
   Job job({.nodes = 2, .ranks_per_node = 1, .settings = {"FERRY_TIMEOUT=10s"}});
-  const ferry_address mutex = {job.allocate(8), 0, 0};
-  job.on(0, [=] { EXPECT_OK(lock_patiently(mutex)); });
-  job.start(1, [=] {
-    const auto began = std::chrono::steady_clock::now();
-    if (ferry_lock(mutex) == FERRY_OK) return unlock(mutex);
-    EXPECT_GE(std::chrono::steady_clock::now() - began, 10s);
-    EXPECT_LT(std::chrono::steady_clock::now() - began, 17s);
-  });
-  std::this_thread::sleep_for(8s);
-  job.on(0, [=] {
-    unlock(mutex);
-    EXPECT_OK(lock_patiently(mutex));
-  });
-  job.finish(1);
+  const ferry_address mutex = {job.allocate(16, {.unmirrored = true}), 0, 0}, visited = {mutex.segment, 0, 8};
+  job.on(0, [=] { await_in_place(mutex); });
+  for (const std::chrono::microseconds length : {100us, 20'000us, 300'000us, 2'000'000us}) {
+    job.on(0, [=] {
+      EXPECT_OK(lock_patiently(mutex));
+      put(visited, 0);
+    });
+    job.start(0, [=] {
+      for (; get(visited) == 0; lock_patiently(mutex)) std::this_thread::sleep_for(length), unlock(mutex);
+      unlock(mutex);
+    });
+    const int64_t status = job.on(1, [=] {
+      const ferry_status locked = ferry_lock(mutex);
+      put(visited, 1), flush(0);
+      if (locked == FERRY_OK) unlock(mutex);
+      return locked;
+    });
+    job.finish(0);
+    ASSERT_EQ(status, FERRY_OK) << "behind holds of " << length.count() << " us";
+    EXPECT_EQ(job.on(0, [=] { return get(mutex); }), 0);
+  }
 }
 
 // The ranks of a test share one clock. A step's result is a number.
@@ -249,16 +256,19 @@ class AWaiter : public testing::Test {
       EXPECT_OK(ferry_swap(mutex, FERRY_INT64, word, &old, nullptr));
     });
   }
-  // A hold counts in full only if it is seen in the first second, and the last attempt is answered.
-  // A busy machine may prevent either.
+  // A busy machine may begin the hold so late that the waiter has rightly given up.
   void expect_whole_timeout_for(auto begin_hold) {
     std::this_thread::sleep_for(300ms);
     const int64_t not_yet_held = now_ns();
     begin_hold();
     const bool is_in_time = now_ns() - began < kSecond;
-    const int64_t gave_up = job->finish(1);
-    const bool blames_holder = job->on(1, [] { return std::strstr(ferry_last_error(), "still holds") != nullptr; });
-    EXPECT_GE(gave_up, (is_in_time && blames_holder ? not_yet_held : began) + 2 * kSecond);
+    EXPECT_GE(job->finish(1), (is_in_time ? not_yet_held : began) + 2 * kSecond);
+  }
+  // The waiter has then found rank 0 for 0.5 s. A mark is in bits 56 to 58.
+  void await_highest_mark() {
+    await("the waiter's mark", [&] {
+      return job->on(0, [mutex = mutex] { return (get(mutex) >> 56) % 8; }) == 7 || job->has_finished(1);
+    });
   }
 
   std::optional<Job> job;
@@ -280,6 +290,30 @@ TEST_F(AWaiter, CountsFromAHoldThatFollowedAShortOneOfTheSameRank) {
   expect_whole_timeout_for([&] { change_hold(words[0]); });
 }
 
+TEST_F(AWaiter, CountsFromAHoldThatFollowedOneOfMiddleLength) {
+  launch("5s");
+  const auto words = hold_twice();
+  begin_to_wait();
+  std::this_thread::sleep_for(2s);
+  const int64_t not_yet_held = now_ns();
+  change_hold(words[0]);
+  const bool is_in_time = now_ns() - began < 4 * kSecond;
+  EXPECT_GE(job->finish(1), (is_in_time ? not_yet_held : began) + 5 * kSecond);
+}
+
+TEST_F(AWaiter, CountsFromAHoldThatBeganWhileItCouldNotRun) {
+  launch("5s");
+  const auto words = hold_twice();
+  begin_to_wait();
+  std::this_thread::sleep_for(300ms);
+  job->pause_rank(1);
+  change_hold(words[0]);
+  std::this_thread::sleep_for(2s);
+  const int64_t still_paused = now_ns();
+  job->resume(1);
+  EXPECT_GE(job->finish(1), (still_paused - began < 4 * kSecond ? still_paused : began) + 5 * kSecond);
+}
+
 TEST_F(AWaiter, GivesNoSecondTimeoutToARankThatLocksAgainAndAgain) {
   launch("10s");
   const auto words = hold_twice();
@@ -293,17 +327,39 @@ TEST_F(AWaiter, GivesNoSecondTimeoutToARankThatLocksAgainAndAgain) {
   EXPECT_LT(waited, 17 * kSecond);
 }
 
-// No waiter sleeps for more than a sixteenth of the timeout.
-TEST(Mutexes, ARankThatKeptOneForLongLetsEveryWaiterAskBeforeItLocksAgain) {
-  Job job(without_failover(1));
+// No waiter sleeps for more than 250 ms.
+TEST_F(AWaiter, KeepsTheHolderAwayUntilEveryWaiterCouldHaveAsked) {
+  launch("10s");
+  for (const bool only_tries : {false, true}) {
+    hold();
+    job->start(1, [mutex = mutex] {
+      EXPECT_OK(lock_patiently(mutex));
+      unlock(mutex);
+    });
+    await_highest_mark();
+    job->on(0, [mutex = mutex, only_tries] {
+      const auto still_held = std::chrono::steady_clock::now();
+      unlock(mutex);
+      int taken = 1;
+      EXPECT_OK(only_tries ? ferry_try_lock(mutex, &taken) : lock_patiently(mutex));
+      EXPECT_GE(std::chrono::steady_clock::now() - still_held, 500ms);
+      if (taken) unlock(mutex);
+    });
+    job->finish(1);
+  }
+}
+
+TEST(Mutexes, OneThatAnEarlierVersionSavedWhileLockedIsTakenOver) {
+  Job job(without_failover(2));
   const ferry_address mutex = {job.allocate(8), 0, 0};
   job.on(0, [=] {
-    EXPECT_OK(lock_patiently(mutex));
-    std::this_thread::sleep_for(500ms);
-    const auto still_held = std::chrono::steady_clock::now();
-    unlock(mutex);
-    EXPECT_OK(lock_patiently(mutex));
-    EXPECT_GE(std::chrono::steady_clock::now() - still_held, 125ms);
+    for (const uint64_t saved : {uint64_t{2}, uint64_t{0x8c12'3456'00e0'0001}, uint64_t{0x8dfe'dcba'00e0'0001}}) {
+      put(mutex, saved);
+      EXPECT_STATUS(ferry_lock(mutex), FERRY_ERR_RANKS_FAILED);
+      EXPECT_NE(std::strstr(ferry_last_error(), "rank 1 held the mutex when it was saved"), nullptr);
+      unlock(mutex);
+      EXPECT_EQ(get(mutex), 0u);
+    }
   });
 }
 

@@ -406,6 +406,28 @@ TEST(Armci, MpiMakesProgressWhileAMutexIsAwaited) {
   ARMCI_Destroy_mutexes();
 }
 
+TEST(Armci, ARankThatLocksAgainAndAgainLetsTheOthersIn) {
+  Shared<int> visitors(1);
+  ARMCI_Create_mutexes(1);
+  if (me == 0) ARMCI_Lock(0, 0);
+  ARMCI_Barrier();
+  int count = 0, turns = 0;
+  if (me == 0) {
+    for (; count < kRanks - 1 && turns < 300; ++turns) {
+      usleep(20'000);
+      ARMCI_Unlock(0, 0);
+      ARMCI_Lock(0, 0);
+      ARMCI_Get(visitors[0], &count, sizeof count, 0);
+    }
+    EXPECT_EQ(count, kRanks - 1);
+  } else {
+    ARMCI_Lock(0, 0);
+    ARMCI_Rmw(ARMCI_FETCH_AND_ADD, &count, visitors[0], 1, 0);
+  }
+  ARMCI_Unlock(0, 0);
+  ARMCI_Destroy_mutexes();
+}
+
 // MPI has been started for one thread.
 TEST(Armci, AnotherThreadWaitsForAMutexWithoutMpiAndAsksRarely) {
   ARMCI_Create_mutexes(1);

@@ -171,7 +171,7 @@ int ARMCI_Rmw(int operation, void* local, void* remote, int add, int rank);
 int ARMCI_Create_mutexes(int count); /* collective; counts may differ, and may be 0 */
 int ARMCI_Destroy_mutexes(void);
 void ARMCI_Lock(int mutex, int rank);
-void ARMCI_Unlock(int mutex, int rank); /* begins with a fence */
+void ARMCI_Unlock(int mutex, int rank); /* by the rank that locked; begins with a fence */
 
 /* ---- Domains: the nodes, if all have equally many consecutive ranks, and otherwise single ranks ---- */
 

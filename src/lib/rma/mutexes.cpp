@@ -16,7 +16,7 @@ std::uint64_t this_thread() {
 }
 
 Action swap_at(const Target& target, std::size_t offset) {
-  return {.segment = target.segment->id, .offset = offset, .bytes = 8, .verb = Verb::compare_swap, .type = FERRY_INT64};
+  return {.segment = target.segment->id, .offset = offset, .bytes = 8, .verb = Verb::swap_mutex, .type = FERRY_INT64};
 }
 
 }  // namespace
@@ -30,9 +30,7 @@ Status Mutexes::lock(const Target& target, std::size_t offset, bool* is_busy) {
   // Its next unlock must not be taken for the rest of one that timed out.
   if (const auto earlier = find_seat(target, offset, Seat::unlocking, true); earlier != seats_.end()) leave(earlier);
   const auto seat = take_seat(target, offset, Seat::locking);
-  const Duration rest = is_busy == nullptr ? rest_before(seat) : Duration{};
   lock.unlock();
-  if (rest > Duration{}) Progress::sleep_for(rest);
   const Status status = acquire(target, offset, seat, is_busy);
   lock.lock();
   turn_ended_.notify_all();
@@ -42,22 +40,14 @@ Status Mutexes::lock(const Target& target, std::size_t offset, bool* is_busy) {
   }
   // Another thread seems to hold it only if the program has cleared the word meanwhile.
   if (const auto former = find_seat(target, offset, Seat::held, false); former != seats_.end()) leave(former);
-  seat->second.state = Seat::held, seat->second.since = Clock::now();
-  note_new_holder(target, offset);
+  seat->second.state = Seat::held;
+  note_hold(target, offset, word_of(seat->first));
   return status;
-}
-
-// Waiters for a long hold ask seldom. Were its rank back before each had asked, they would find that rank again, and
-// give up on a mutex that had been free, or even with another rank. A free word cannot say whether anybody waits.
-Duration Mutexes::rest_before(Seats::iterator seat) const {
-  const auto& [segment, shard, offset, number] = seat->first;
-  if (std::tuple(segment, shard, offset) != last_long_hold_.mutex) return {};
-  return last_long_hold_.ended + 2 * MutexNaps::longest(attachment_.settings().timeout) - seat->second.since;
 }
 
 // Strict turns would cost a sleep for each of them, so they begin only once a thread has been unlucky.
 // Hence only so many threads can go before this one, and each of them may extend its deadline.
-Status Mutexes::await_turn(const Target& target, std::size_t offset, Seat& seat, Instant& held_since) {
+Status Mutexes::await_turn(const Target& target, std::size_t offset, Seat& seat, bool only_tries, Instant& held_since) {
   constexpr Duration kLongWait = 20ms;
   const auto goes_first = [&](const Seats::value_type& other) {
     const Instant since = other.second.since;
@@ -66,10 +56,16 @@ Status Mutexes::await_turn(const Target& target, std::size_t offset, Seat& seat,
   Timeout timeout = Timeout::usual(attachment_);
   for (std::unique_lock lock(mutex_);; turn_ended_.wait_for(lock, Progress::nap(Timeout::kSlice))) {
     if (timeout.waited() > Duration{}) Progress::make_without(lock);
-    if (std::exchange(seat.has_moved_up, false)) held_since = Clock::now(), timeout.restart();
+    if (left_to_others_.mutex == std::tuple(target.segment->id.load(), target.shard, offset)) {
+      const Duration left = left_to_others_.until - Clock::now();
+      lock.unlock(), Progress::sleep_for(left), lock.lock();
+    }
+    if (std::exchange(seat.has_moved_up, false)) timeout.restart();
+    held_since = seat.held_since;
     const auto seats = seats_at(target, offset);
-    if (std::none_of(seats[0], seats[1], goes_first)) return FERRY_OK;
+    if (only_tries || std::none_of(seats[0], seats[1], goes_first)) return FERRY_OK;
     const Status status = timeout.check(attachment_);
+    if (status == FERRY_ERR_TIMEOUT && seat.hold != 0) return FERRY_OK;  // The hold may just have ended.
     if (status == FERRY_ERR_TIMEOUT)
       return explain(FERRY_ERR_UNREACHABLE, "a thread that came earlier still waits for the mutex");
     if (status != FERRY_OK) return status;
@@ -77,27 +73,25 @@ Status Mutexes::await_turn(const Target& target, std::size_t offset, Seat& seat,
 }
 
 Status Mutexes::acquire(const Target& target, std::size_t offset, Seats::iterator seat, bool* is_busy) try {
+  constexpr int kMostMissed = 16;
   const MutexWord mine = word_of(seat->first);
   const SegmentId segment = target.segment->id;
   const Duration timeout = attachment_.settings().timeout;
   std::int64_t expected = 0, old;
   MutexWord hold(0);
-  Instant held_since = seat->second.since;
-  // A hold counts from the answer that first shows it, since it may have only just begun. This bounds what a slow
-  // answer, or a rank that locks again and again, can add to the timeout.
-  const Duration leeway = std::min<Duration>(timeout / 2, 1s);
-  Instant counts_by = held_since + leeway;
-  bool is_retaken = false;  // The holder's rank has let go and locked again, unseen.
+  Instant held_since, same_rank_since;
+  std::uint64_t mark = 0;
+  int missed = 0;  // Times that the rank was back before this thread, even after the highest mark.
   for (MutexNaps naps(attachment_.ranks(), timeout);;) {
-    if (const Status status = is_busy != nullptr ? FERRY_OK : await_turn(target, offset, seat->second, held_since))
-      return status;
+    if (const Status status = await_turn(target, offset, seat->second, is_busy != nullptr, held_since)) return status;
     const Instant asked = Clock::now();
     // An attempt that finds the mutex held completes nothing. The last one still needs time to be answered.
     Deadline::begin_call(std::min(asked - held_since, timeout - time_to_answer(attachment_.settings())));
     const Status status = accesses_.on_mutex(target, offset, [&] {
-      return attempt(target, offset, {mine.value(), expected}, old);
+      return attempt(target, offset, {std::int64_t(with_mark(mine.value(), mark)), expected}, old);
     });
     if (!is_done(status)) return status;
+    old = MutexWord(old).value();
     const MutexWord found = MutexWord::read(old, attachment_.ranks());
     const bool is_copy = this->is_copy(found, segment);
     if (old == expected && old == 0) return status;
@@ -121,22 +115,26 @@ Status Mutexes::acquire(const Target& target, std::size_t offset, Seats::iterato
     }
 
     expected = 0;
-    // Only frequent attempts can get in between one rank's holds.
+    std::unique_lock lock(mutex_);
+    note_hold(target, offset, found);
+    held_since = seat->second.held_since;
+    const auto [first, end] = seats_at(target, offset);
+    const std::int64_t threads = std::distance(first, end);
+    lock.unlock();
+
+    const Instant now = Clock::now();
     const MutexWord former = std::exchange(hold, found);
-    if (former.is_locked() && former.rank() != hold.rank()) {
-      naps.on_another_rank();
-      counts_by = Clock::now() + leeway, is_retaken = false;
-      const std::lock_guard lock(mutex_);
-      note_new_holder(target, offset);
-    } else if (former.is_locked() && former.value() != hold.value()) {
-      naps.on_same_rank_again();
-      is_retaken = true;
-    }
-    if (former.value() != hold.value()) held_since = std::max(held_since, std::min(Clock::now(), counts_by));
+    const bool is_same_rank = former.is_locked() && former.rank() == hold.rank();
+    if (former.is_locked() && !is_same_rank) naps.on_another_rank();
+    if (is_same_rank && former.value() != hold.value()) naps.on_same_rank_again(), missed += mark == kHighestMutexMark;
+    if (!is_same_rank || hold.rank() == attachment_.rank()) same_rank_since = now, missed = 0;
+    mark = MutexNaps::mark_after(now - same_rank_since);
     naps.on_hold_of(asked - held_since);
-    const Duration nap = naps.next(threads_at(target, offset), is_retaken);
-    if ((nap >= 500us || asked - held_since >= timeout) && attachment_.has_lost_agent()) return FERRY_ERR_EXPELLED;
-    if (asked - held_since >= timeout)
+    const Duration nap = std::min(naps.next(threads), held_since + timeout - now);
+    // A waiter that is too slow for any gap, as behind a very slow link, must not wait for ever.
+    const bool gives_up = asked - (missed >= kMostMissed ? same_rank_since : held_since) >= timeout;
+    if ((nap >= 500us || gives_up) && attachment_.has_lost_agent()) return FERRY_ERR_EXPELLED;
+    if (gives_up)
       return explain(FERRY_ERR_UNREACHABLE, "rank " + std::to_string(raw(hold.rank())) + " still holds the mutex");
     Meters::sleeping_on_mutex(target.shard, hold.rank());
     Progress::sleep_for(nap);
@@ -213,11 +211,12 @@ Status Mutexes::unlock(const Target& target, std::size_t offset) {
   lock.lock();
   if (seat.swap.request != RequestId::none) return status;
   if (was_held && (status == FERRY_ERR_UNREACHABLE || status == FERRY_ERR_NO_MEMORY)) {
-    seat = {Seat::held, locker, {}, seat.since};
+    seat.state = Seat::held, seat.thread = locker, seat.swap = {};
     return status;
   }
-  if (const Instant now = Clock::now(); now - seat.since >= attachment_.settings().timeout / 2)
-    last_long_hold_ = {{target.segment->id, target.shard, offset}, now};
+  if (const std::uint64_t mark = is_done(status) ? mark_of(seat.swap.old) : 0)
+    left_to_others_ = {{target.segment->id, target.shard, offset},
+                       Clock::now() + MutexNaps::asked_by(mark, attachment_.settings().timeout)};
   leave(at);
   return status;
 }
@@ -237,7 +236,7 @@ Status Mutexes::release(const Target& target, std::size_t offset, MutexWord mine
     status = FERRY_ERR_NO_MEMORY;
   }
   if (!is_done(status)) return status;
-  if (swap.old != mine.value())
+  if (MutexWord(swap.old).value() != mine.value())
     return explain_if_possible(FERRY_ERR_STATE, [] { return "this rank does not hold the mutex"; });
   rma_.flusher.forget(std::nullopt, found);
   return std::max(status, fenced);
@@ -251,12 +250,6 @@ std::array<Mutexes::Seats::iterator, 2> Mutexes::seats_at(const Target& target, 
           seats_.lower_bound({segment, target.shard, offset + 1, 0})};
 }
 
-std::int64_t Mutexes::threads_at(const Target& target, std::size_t offset) {
-  const std::lock_guard lock(mutex_);
-  const auto [first, end] = seats_at(target, offset);
-  return std::distance(first, end);
-}
-
 Mutexes::Seats::iterator Mutexes::find_seat(const Target& target, std::size_t offset, Seat::State state,
                                             bool of_this_thread) {
   for (auto [at, end] = seats_at(target, offset); at != end; ++at)
@@ -265,17 +258,23 @@ Mutexes::Seats::iterator Mutexes::find_seat(const Target& target, std::size_t of
 }
 
 Mutexes::Seats::iterator Mutexes::take_seat(const Target& target, std::size_t offset, Seat::State state) {
+  const auto [first, end] = seats_at(target, offset);
+  const Instant now = Clock::now();
+  const Seat seat{state, this_thread(), {}, now, first != end ? first->second.hold : 0, now};
   for (std::uint32_t tries = 0; tries < MutexWord::kSeats; ++tries) {
     const std::uint32_t number = next_seat_++ % MutexWord::kSeats;
-    const auto [at, is_new] = seats_.try_emplace({target.segment->id, target.shard, offset, number},
-                                                 Seat{state, this_thread(), {}, Clock::now()});
+    const auto [at, is_new] = seats_.try_emplace({target.segment->id, target.shard, offset, number}, seat);
     if (is_new) return at;
   }
   throw std::bad_alloc();
 }
 
-void Mutexes::note_new_holder(const Target& target, std::size_t offset) {
-  for (auto [at, end] = seats_at(target, offset); at != end; ++at) at->second.has_moved_up = true;
+// A hold counts from the answer that first shows it, since it may have only just begun.
+void Mutexes::note_hold(const Target& target, std::size_t offset, MutexWord hold) {
+  const Instant now = Clock::now();
+  for (auto [at, end] = seats_at(target, offset); at != end; ++at)
+    if (Seat& seat = at->second; std::exchange(seat.hold, hold.value()) != hold.value())
+      seat.held_since = now, seat.has_moved_up = true;
 }
 
 void Mutexes::leave(Seats::iterator seat) {

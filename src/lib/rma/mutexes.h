@@ -1,9 +1,10 @@
-// A mutex is a word that names its holder (mutex_word.h), changed only by compare-and-swap. Thread-safe.
+// A mutex is a word that names its holder (mutex_word.h), changed only by Verb::swap_mutex. Thread-safe.
 //
 // A lock that fails leaves nothing held: a swap that is not answered in time is followed by one that undoes it.
 //
 // Waiters poll, in no order. But a thread that has waited for long goes before those of its rank that came later.
-// And a rank that has kept a mutex for long lets every waiter ask before it locks again.
+// And one that keeps finding the same rank marks the word, so that this rank stays away for a while when it unlocks.
+// No rank can then shut the others out, and a timeout needs only to count one hold.
 #pragma once
 
 #include <condition_variable>
@@ -30,22 +31,22 @@ class Mutexes {
     enum State { locking, held, unlocking } state;
     std::uint64_t thread;  // Whose call it is. While the mutex is held, the one that locked it.
     Resumable swap;        // Under way between calls only after an unlock has timed out.
-    Instant since;         // When it was taken, and then when the mutex was.
+    Instant since;         // When it was taken.
+    std::int64_t hold;     // The word that this rank saw last, or 0.
+    Instant held_since;    // The answer that first showed it, unless the seat was taken later.
     bool has_moved_up;     // The mutex has changed hands since its thread last looked.
   };
   using Key = std::tuple<SegmentId, ShardId, std::size_t, std::uint32_t>;  // The last is the seat's number.
   using Seats = std::map<Key, Seat>;
 
-  // These six need `mutex_`.
+  // These five need `mutex_`.
   std::array<Seats::iterator, 2> seats_at(const Target& target, std::size_t offset);  // The first, and the end.
   Seats::iterator find_seat(const Target& target, std::size_t offset, Seat::State state, bool of_this_thread);
   Seats::iterator take_seat(const Target& target, std::size_t offset, Seat::State state);
   void leave(Seats::iterator seat);
-  void note_new_holder(const Target& target, std::size_t offset);
-  Duration rest_before(Seats::iterator seat) const;  // How long its lock leaves the mutex to others, if positive.
+  void note_hold(const Target& target, std::size_t offset, MutexWord hold);
 
-  std::int64_t threads_at(const Target& target, std::size_t offset);
-  Status await_turn(const Target& target, std::size_t offset, Seat& seat, Instant& held_since);
+  Status await_turn(const Target& target, std::size_t offset, Seat& seat, bool only_tries, Instant& held_since);
   Status acquire(const Target& target, std::size_t offset, Seats::iterator seat, bool* is_busy);
   Status attempt(const Target& target, std::size_t offset, AtomicOperands operands, std::int64_t& old);
   Status release(const Target& target, std::size_t offset, MutexWord mine, Resumable& swap);
@@ -66,8 +67,8 @@ class Mutexes {
   std::uint32_t next_seat_ = 0;  // Numbers go round, so that a waiter can tell one hold from the next.
   struct {
     std::tuple<SegmentId, ShardId, std::size_t> mutex;
-    Instant ended;
-  } last_long_hold_{};  // Of half a timeout or more. Among nested mutexes that is the outermost.
+    Instant until;
+  } left_to_others_{};  // The last whose unlock found a mark. Among nested mutexes that is the outermost.
 };
 
 }  // namespace ferry

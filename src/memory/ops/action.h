@@ -23,6 +23,7 @@ enum class Verb : std::uint8_t {
   fetch_add,  // The data of an atomic is an AtomicOperands.
   swap,
   claim,  // Adds 1 to the first word of its range, and copies the sum to the last. See lib/tasks/cell.h.
+  swap_mutex,  // See mutex_swap.h.
   compare_swap,
   define,   // Gives the segment `offset` bytes of address space. If it is `exact`, its images are packed.
   reserve,  // Backs a range of it with memory.

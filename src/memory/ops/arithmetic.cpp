@@ -6,6 +6,7 @@
 
 #include "base/data/vectorised.h"
 #include "memory/ops/load_whole.h"
+#include "memory/ops/mutex_swap.h"
 #include "memory/ops/packing.h"
 #include "memory/ops/rounding.h"
 
@@ -162,6 +163,10 @@ std::int64_t apply_atomic(const Action& action, AtomicOperands operands, std::by
     std::atomic_signal_fence(std::memory_order_seq_cst);  // A claim that is cut short must not skip a task.
   }
   if (action.verb == Verb::fetch_add) next += old;
+  if (action.verb == Verb::swap_mutex) {
+    next = after_mutex_swap(old, operands.expected, next);
+    if (next == std::uint64_t(old)) return old;
+  }
   if (action.verb == Verb::compare_swap && old != (narrow ? std::int32_t(operands.expected) : operands.expected))
     return old;
   if (narrow)
