@@ -21,6 +21,7 @@ The options below were weighed by argument. Only the chosen ones were built.
 
 A waiter that misses one rest asks for a longer one. One that is too slow even for the longest, as behind a round trip of a second, would wait for ever.
 So after 16 such misses it counts that rank's holds as one, as `ferry.h` allows.
+A waiter that gives up takes its mark back. Our first version did not, and an old test saw that a refused lock had changed the word.
 
 **The bits.** One was spare in the rank's field, and two came from the pattern that tells a mutex from data. One random word in 32 now passes for a mutex that
 was saved while locked, where one in 128 did. Words of earlier saves have the shorter pattern too, and a tag that does not fit, so they are taken over as before.

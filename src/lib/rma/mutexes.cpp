@@ -134,8 +134,12 @@ Status Mutexes::acquire(const Target& target, std::size_t offset, Seats::iterato
     // A waiter that is too slow for any gap, as behind a very slow link, must not wait for ever.
     const bool gives_up = asked - (missed >= kMostMissed ? same_rank_since : held_since) >= timeout;
     if ((nap >= 500us || gives_up) && attachment_.has_lost_agent()) return FERRY_ERR_EXPELLED;
-    if (gives_up)
+    if (gives_up) {  // It takes its mark back. Other waiters renew theirs with every attempt.
+      Deadline::begin_call(timeout - time_to_answer(attachment_.settings()));
+      const auto unmark = [&] { return attempt(target, offset, {hold.value(), hold.value()}, old); };
+      if (accesses_.on_mutex(target, offset, unmark) == FERRY_ERR_EXPELLED) return FERRY_ERR_EXPELLED;
       return explain(FERRY_ERR_UNREACHABLE, "rank " + std::to_string(raw(hold.rank())) + " still holds the mutex");
+    }
     Meters::sleeping_on_mutex(target.shard, hold.rank());
     Progress::sleep_for(nap);
   }
