@@ -86,7 +86,7 @@ def main():
     psi4.set_options({"basis": basis_name, "scf_type": "direct", "e_convergence": 1e-11, "d_convergence": 1e-9})
 
     ferry.declare_inputs()  # It reads no files of its own.
-    with ferry.session():
+    with ferry.session(carry_on=True):  # Its rank decides only who prints the iterations.
         energy = hartree_fock(molecule, psi4.core.BasisSet.build(molecule, "ORBITAL", basis_name))
         for _ in ferry.tasks(1):  # One rank prints, and another if that one dies.
             print(f"ferry: {energy:.10f} hartree\nPsi4:  {psi4.energy('scf'):.10f} hartree", flush=True)

@@ -154,6 +154,7 @@ A page tells what was known when it was written. [The architecture](../docs/inte
 | [python-numpy](python-numpy.md) | NumPy's calls as tables over three mechanisms, and slices as operands |
 | [python-einsum](python-einsum.md) | Contractions in one line |
 | [python-linalg](python-linalg.md) | Cholesky and solves on pools, and two wrong answers of the first eigensolver |
+| [own-work](own-work.md) | When a call on global arrays tells of a death |
 | [python-speed](python-speed.md) | One round for a sum, rows that travel whole, why a loop keeps no idle arrays, and how far Python's arrays remain from mpi4py |
 | [fortran-sections](fortran-sections.md) | Every kind of array section, and what gfortran makes of each |
 | [armci](armci.md) | Global Arrays and NWChem, and starting under MPI |

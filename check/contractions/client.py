@@ -46,7 +46,7 @@ def work(records: Path, seed: int, recorder: Recorder) -> None:
 
 
 def main(records: Path, seed: int) -> None:
-    with ferry.session():
+    with ferry.session(carry_on=True):
         recorder = Recorder((records / f"rank-{ferry.rank()}.jsonl").open("w"))
         work(records, seed, recorder)
     recorder.log(note="end", how="finished")

@@ -63,3 +63,5 @@ It would have closed the script, and not the bug, at the price of the promise th
 **A warning** is all that is sound, so there is one now (`by_hand.py`). A rank that has written to a global array outside pools and collectives logs a line in its next round, if a death has been passed over and a rank is away.
 It covers puts, derived arrays and gets too, takes no round, and comes once for each death. A barrier or `failed_ranks()` prevents it. A right program may get it, and a share that only the dead rank had gets none.
 The answer is as wrong as it was, so the bug stays listed. `stories.array_call_warns_of_missing_share` has two programs that are warned, and three that are not.
+
+**Mended since,** by [a rule that may raise needlessly](../own-work.md). The warning and its story are gone, and the open script has become `stories.array_call_tells_of_missing_share`.

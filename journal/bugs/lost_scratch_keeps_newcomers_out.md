@@ -14,3 +14,5 @@ A flag among the ranks alone would miss a death that the round itself is the fir
 **Attack.** An independent test killed ranks at random in 7 C jobs that wrote to lost memory in most steps. Of 109 returns, 85 were under `FERRY_ERR_LOST`; all ranks had the same status and failed ranks in every step, and each death was shown before its newcomer counted. Python stayed shut out after a death that it had passed over. Letting one `FERRY_ERR_LOST` stand for that death (b5d29b5e) hid it from a program that calls `ferry.admit` again on `Lost`, which then gave a wrong answer.
 
 That was undone. `stories.python_loss_swallows_passed_over_death` guards against it, and `open.python_lost_scratch_keeps_newcomers_out` shows what is left.
+
+**Mended since.** `ferry.admit` now begins with a round of its own, to free dropped arrays. That round takes up the loss, which is kept for the next call, so the entry point can tell of the death. A death that the loss has outranked there is passed over, and so stays due. The open script has become `stories.python_lost_scratch_lets_newcomers_in`.

@@ -421,7 +421,7 @@ class Failover(unittest.TestCase):
                 counts[holder] += 1
 
         warnings.simplefilter("ignore")
-        with ferry.session():
+        with ferry.session(carry_on=True):
             me, rounds, counts = ferry.rank(), np.zeros(4, np.int64), np.zeros(4, np.int64)
             private, shared = ferry.alloc((4, 200_000), np.int64), ferry.alloc(1000, np.int64)
             deadline = time.monotonic() + 4

@@ -13,7 +13,7 @@ import ferry
 saves = 0
 
 def einsum(*arguments, call=ferry.contraction.einsum, **options):
-    if saves == (1 if ferry.rank() == 1 else 5):
+    if saves == (1 if ferry.job.rank() == 1 else 5):
         os.killpg(0, signal.SIGKILL)
     return call(*arguments, **options)
 

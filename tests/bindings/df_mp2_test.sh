@@ -9,7 +9,7 @@ import os, runpy, signal, sys
 import ferry, numpy
 
 def matmul(*arguments, call=numpy.matmul, **options):
-    if ferry.rank() == 1 and "out" in options:
+    if ferry.job.rank() == 1 and "out" in options:
         os.killpg(0, signal.SIGKILL)
     return call(*arguments, **options)
 

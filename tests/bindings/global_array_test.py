@@ -294,7 +294,7 @@ class ShortOfMemory(unittest.TestCase):
 
     @classmethod
     def setUpClass(cls):
-        cls.enterClassContext(ferry.session())
+        cls.enterClassContext(ferry.session(carry_on=True))
 
     @contextlib.contextmanager
     def refusing(self, name, is_refused):
@@ -383,7 +383,7 @@ class LostTiles(unittest.TestCase):
                 os.kill(os.getpid(), signal.SIGKILL)
             return 3
 
-        with ferry.session():
+        with ferry.session(carry_on=True):
             a = ferry.zeros(8)
             crash_on(3)
             with a.local_tiles(write=True) as tiles:
@@ -445,7 +445,7 @@ class TilesOfOneRankFail(unittest.TestCase):
             if ferry.rank() == 0:
                 raise ferry.Lost()
 
-        with ferry.session():
+        with ferry.session(carry_on=True):
             a, unmirrored = ferry.zeros(3), ferry.zeros(3, mirrored=False)
             with self.giving("ferry_block_begin", ferry.NoMemory):
                 self.assert_all_raise(ferry.NoMemory, a, self.fail)
@@ -467,7 +467,7 @@ class Survival(unittest.TestCase):
 
     def test_arrays_outlive_a_node(self):
         model = np.arange(600.0).reshape(20, 30)
-        with ferry.session():
+        with ferry.session(carry_on=True):
             before = ferry.array(model, tile=(4, 4))
             if ferry.rank() == 1:
                 os.killpg(0, signal.SIGKILL)
@@ -494,7 +494,7 @@ class InexactSums(unittest.TestCase):
     """On one node of three ranks."""
 
     def test_failed_ranks_hide_none(self):
-        with ferry.session():
+        with ferry.session(carry_on=True):
             a = ferry.zeros(8, sums="exact")
             if ferry.rank() == 1:
                 os.kill(os.getpid(), signal.SIGKILL)

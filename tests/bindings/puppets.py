@@ -11,22 +11,26 @@ import warnings
 from multiprocessing.connection import Client, Connection
 
 PATIENCE = 120  # Seconds after which a rank that has not answered is taken to hang.
+QUESTIONS = "ferry_rank", "ferry_size", "ferry_rank_failed", "ferry_signs_and_news", "ferry_swap_wish"
 
 
 class Job:
-    """`ranks` holds the connections of those that are alive."""
+    """`ranks` holds the connections of those that are alive. Each process first runs the code `on_arrival`."""
 
-    def __init__(self, nodes, ranks_per_node):
+    def __init__(self, nodes, ranks_per_node, on_arrival=""):
         from ferry._library import COMMAND, __file__ as locations
-        with tempfile.TemporaryDirectory() as folder, socket.socket(socket.AF_UNIX) as listener:
-            listener.bind(f"{folder}/socket")
-            listener.listen()
-            listener.settimeout(PATIENCE)
-            self._launcher = subprocess.Popen([
-                os.path.join(os.path.dirname(locations), COMMAND), "run", "--nodes", str(nodes), "--ranks-per-node",
-                str(ranks_per_node), "--survive", "--", sys.executable, __file__, listener.getsockname()])
-            connections = [Connection(listener.accept()[0].detach()) for _ in range(nodes * ranks_per_node)]
-        self.ranks = dict(sorted((connection.recv(), connection) for connection in connections))
+        self._folder, self._listener, self.ranks = tempfile.TemporaryDirectory(), socket.socket(socket.AF_UNIX), {}
+        self._listener.bind(f"{self._folder.name}/socket")
+        self._listener.listen()
+        self._listener.settimeout(PATIENCE)
+        self._launcher = subprocess.Popen([
+            os.path.join(os.path.dirname(locations), COMMAND), "run", "--nodes", str(nodes), "--ranks-per-node",
+            str(ranks_per_node), "--survive", "--", sys.executable, __file__, self._listener.getsockname(), on_arrival])
+        self.await_processes(nodes * ranks_per_node)
+
+    def await_processes(self, count):
+        connections = [Connection(self._listener.accept()[0].detach()) for _ in range(count)]
+        self.ranks = dict(sorted([*self.ranks.items(), *((each.recv(), each) for each in connections)]))
 
     def run(self, code, ranks=None, **variables):
         """What each rank that lived through the code left in `answer`, or the exception that it got."""
@@ -45,6 +49,8 @@ class Job:
         return answers
 
     def end(self):
+        self._listener.close()
+        self._folder.cleanup()
         for connection in self.ranks.values():
             connection.close()
         try:
@@ -59,7 +65,7 @@ class Fuse:
     def __init__(self, lib):
         self._calls, self._fenced, self._fence = math.inf, False, lib.ferry_fence
         for name, function in list(vars(lib).items()):
-            if name.startswith("ferry_") and name not in ("ferry_rank", "ferry_size", "ferry_rank_failed"):
+            if name.startswith("ferry_") and name not in QUESTIONS:
                 setattr(lib, name, functools.partial(self._call, function))
 
     def crash_after(self, calls, fenced=False):
@@ -76,12 +82,13 @@ class Fuse:
         return function(*arguments)
 
 
-def obey(address):
+def obey(address, on_arrival):
     import ferry
     import numpy as np
     warnings.simplefilter("ignore")
     names = {"ferry": ferry, "np": np, "crash_after": Fuse(ferry._c.lib).crash_after}
-    with ferry.session(), Client(address) as connection:
+    with ferry.session(carry_on=True), Client(address) as connection:
+        exec(on_arrival, names)
         connection.send(ferry.rank())
         while True:
             try:
@@ -98,4 +105,4 @@ def obey(address):
 
 
 if __name__ == "__main__":
-    obey(sys.argv[1])
+    obey(*sys.argv[1:])

@@ -535,7 +535,7 @@ class Saves(unittest.TestCase):
 
 if __name__ == "__main__":
     if sys.argv[1:2] == ["--rank"]:
-        with ferry.session():
+        with ferry.session(carry_on=True):
             globals()[sys.argv[2]]()
     else:
         unittest.main()

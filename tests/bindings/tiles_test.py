@@ -158,7 +158,7 @@ class Newcomer(unittest.TestCase):
     """With --survive."""
 
     def test_finds_the_tiles_and_helps_to_compute(self):
-        with ferry.session():
+        with ferry.session(carry_on=True):
             ferry.declare_inputs()
             state = ferry.catch_up() or {"a": sparse(), "step": 0}
             a = state["a"]

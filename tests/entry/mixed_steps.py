@@ -137,5 +137,5 @@ class Program:
         self.entry(awaits_all=True)
 
 
-with ferry.session():
+with ferry.session(carry_on=True):
     Program().run()

@@ -111,6 +111,6 @@ def unprepared():
     ferry.catch_up()
 
 
-with ferry.session():
+with ferry.session(carry_on=True):
     globals()[sys.argv[1]]()
 os.write(1, b"right\n")

@@ -23,7 +23,7 @@ def work(state, is_first):
         total.accumulate(1, task)
 
 
-with ferry.session():
+with ferry.session(carry_on=True):
     state = ferry.catch_up("save")
     is_first = state is None
     if is_first:

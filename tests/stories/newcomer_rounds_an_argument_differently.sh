@@ -13,7 +13,7 @@ def enter():
     with contextlib.suppress(ferry.RanksFailed):
         ferry.admit(a=a, third=third)
 
-with ferry.session():
+with ferry.session(carry_on=True):
     is_new = ferry.is_newcomer()
     a = (ferry.catch_up() or {"a": ferry.array(np.ones(6))})["a"]
     number = np.nextafter(1 / 3, 1) if is_new else 1 / 3

@@ -11,7 +11,7 @@ cat >test.py <<'END'
 import contextlib, os, signal, time
 import ferry
 
-with ferry.session():
+with ferry.session(carry_on=True):
     me, is_new, kills = ferry.rank(), ferry.is_newcomer(), os.environ["CONTROL"] == "0"
     state = ferry.catch_up() or {"mine": ferry.alloc(2, group=[me])}
     if not is_new:

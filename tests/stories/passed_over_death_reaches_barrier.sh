@@ -21,7 +21,7 @@ def die_inside_a_save():
         time.sleep(0.0002)
     os.kill(os.getpid(), signal.SIGKILL)
 
-with ferry.session():
+with ferry.session(carry_on=True):
     me, a, b = ferry.rank(), ferry.zeros((12, 12)), ferry.zeros(12)
     group = [0, 1, 2]
     ours = ferry.alloc(2**22, group=group) if me in group else None

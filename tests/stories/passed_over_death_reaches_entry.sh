@@ -23,7 +23,7 @@ def is_told():
         return True
     return False
 
-with ferry.session():
+with ferry.session(carry_on=True):
     way, me = sys.argv[1], ferry.rank()
     is_doomed = me == 1 and not ferry.is_newcomer()
     state = ferry.catch_up() or {"mine": ferry.alloc(2**22 if way == "group_save" else 1, group=[me & 2, me | 1])}

@@ -8,7 +8,7 @@ cat >test.py <<'END'
 import os, signal, time
 import ferry
 
-with ferry.session():
+with ferry.session(carry_on=True):
     state = ferry.catch_up() or {"shares": ferry.zeros(3)}
     if not ferry.is_newcomer():
         ferry.admit(**state)

@@ -7,7 +7,7 @@ in_own_folder
 find_python numpy
 cat >test.py <<'END'
 import os, ferry, numpy as np
-with ferry.session():
+with ferry.session(carry_on=True):
     random = np.random.default_rng(1).random
     a = ferry.array(random((600, 40, 300)), tile=(200, 10, 100))
     b, v = ferry.array(random((300, 600)), tile=(100, 200)), ferry.array(random(300), tile=(100,))

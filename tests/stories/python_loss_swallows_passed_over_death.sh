@@ -9,7 +9,7 @@ cat >shares.py <<'END'
 import contextlib, itertools, os, signal, time
 import ferry
 
-with ferry.session():
+with ferry.session(carry_on=True):
     state = ferry.catch_up()
     items = state or {"scratch": ferry.alloc(4, mirrored=False), "shares": ferry.zeros(4), "step": 0}
     scratch, shares = items["scratch"], items["shares"]

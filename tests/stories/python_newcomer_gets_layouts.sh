@@ -12,7 +12,7 @@ e, C = np.linalg.eigh(H)
 C = C[:, np.argsort(-e)]  # Sorting the orbitals gives Fortran order.
 if os.environ["CONTROL"] == "1":
     C = np.ascontiguousarray(C)
-with ferry.session():
+with ferry.session(carry_on=True):
     state = ferry.catch_up()
     is_first = state is None
     state = state or dict(h=ferry.array(H), C=C, V=C[:40, ::-1], step=0)

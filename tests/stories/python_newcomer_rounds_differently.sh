@@ -25,7 +25,7 @@ def meet():
         with contextlib.suppress(ferry.NotSaved):
             return ferry.save("save", **state)
 
-with ferry.session():
+with ferry.session(carry_on=True):
     is_new = ferry.is_newcomer()
     if is_new and os.path.exists("came"):
         os._exit(0)

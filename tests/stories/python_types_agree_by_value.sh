@@ -30,7 +30,7 @@ def comes_back():
 def broadcast():
     ferry.zeros(6) + ferry.broadcast(read() if ferry.rank() == 0 else np.empty(6), 0)
 
-with ferry.session():
+with ferry.session(carry_on=True):
     globals()[sys.argv[1]]()
     print("finished", flush=True)
 END

@@ -14,7 +14,7 @@ def outcome(call, *arguments, **options):
     except ferry.Error as error:
         return type(error).__name__
 
-with ferry.session():
+with ferry.session(carry_on=True):
     a, flag = ferry.zeros(8), ferry.alloc(1, "int64")[ferry.rank()][0]
     if ferry.rank() == 2:
         os._exit(0)

@@ -22,8 +22,9 @@ from .errors import (ArgumentError, BoundsError, Conflict, DeadRank, DiskError, 
 from .functions import elementwise, owner_of, tiles_of
 from .global_array import GlobalArray, array, from_dataset, zeros
 from .inputs import declare_inputs
-from .job import (allreduce, barrier, failed_ranks, fence, finalize, flush, init, node_counters, node_of, rank,
-                  session, size)
+from .job import (allreduce, barrier, failed_ranks, fence, finalize, flush, init, node_counters, node_of, session,
+                  size)
+from .job import public_rank as rank
 from .pool import tasks
 from .reading import Reading
 from .remote import RemoteArray

@@ -110,6 +110,12 @@ _PARAMETERS = {
     "finalize": [],
     "fail": [],
     "rank": [],
+    "own_rank": [],
+    "signs_and_news": [],
+    "report_again": [],
+    "swap_wish": [c_int],
+    "place_at_entry": [],
+    "stay_at_entry": [],
     "size": [],
     "node_of": [c_int],
     "alloc": [c_size_t, POINTER(AllocOptions), _handle],
@@ -214,6 +220,7 @@ for _name, _parameters in _PARAMETERS.items():
     if _twin := lib.ferry_unwatched(_name.encode()):  # This package raises every error, so no pool need watch its calls.
         setattr(lib, "ferry_" + _name, ctypes.CFUNCTYPE(c_int)(_twin))
     getattr(lib, "ferry_" + _name).argtypes = _parameters
+lib.ferry_rank = lib.ferry_own_rank  # The library notes it if anybody else asks.
 lib.ferry_last_error.restype = c_char_p
 hear_ctrl_c(lib)
 

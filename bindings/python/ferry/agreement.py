@@ -9,7 +9,7 @@ from typing import Any, Sequence
 
 import numpy as np
 
-from . import eras, failing, job
+from . import eras, failing, job, own_work, tidying
 from ._c import INT64, MAX, lib
 from .bad_calls import refused_together
 from .digests import digest, in_words
@@ -18,21 +18,26 @@ from .late_warnings import after_the_work
 from .survival import collective
 
 _ABSTAINS = -2**62
+_SPARE = 1 << 20  # Bytes of dropped arrays that a rank may keep for the next result, which then needs no allocation.
 _TEXT, _ITEM = 2048, 200  # Bytes of a description in words, and characters of one of its items.
 
 
 @after_the_work
-def require_agreement(*description: Any, votes: Sequence[int] = ()) -> list[int]:
+def require_agreement(*description: Any, votes: Sequence[int] = (), tidies: bool = True) -> list[int]:
     """Collective. Ranks with different ideas of one call would each do a share of it, and none would see an error.
-    Returns the highest of each of the `votes`, which travel along."""
+    Returns the highest of each of the `votes`, which travel along. A caller that `tidies` has dropped arrays freed."""
     mine, arrival = digest(description), lib.ferry_arrival()
     while True:
         news = eras.Round()
-        highest, negated_lowest, last, negated_first, written, *outcome = _highest_of(
-            mine, -mine, arrival, -arrival, news.vote, *votes)
+        has_dropped = tidies and tidying.collector.has_dropped(_SPARE)
+        highest, negated_lowest, last, negated_first, written, has_dropped, *outcome = _highest_of(
+            mine, -mine, arrival, -arrival, news.vote, has_dropped, *own_work.votes(), *votes)
         news.end(written)
         if highest == -negated_lowest:
-            return list(outcome)
+            own_work.end_round(outcome[:own_work.VOTES])
+            if has_dropped:
+                tidying.collector.collect()
+            return list(outcome[own_work.VOTES:])
         if last == -negated_first or not _seniors_agree(mine, is_senior=arrival == -negated_first):
             raise ArgumentError("the ranks made different calls, or passed different shapes, types, tiles or values"
                                 + _difference(mine, description))
@@ -81,4 +86,4 @@ def _seniors_agree(mine: int, *, is_senior: bool) -> bool:
 @refused_together
 def agree(condition: bool) -> bool:
     """Collective. Whether the condition holds on every survivor, so that all of them take the same branch."""
-    return bool(collective(job.allreduce_in_passing, int(bool(condition)), "min"))
+    return not require_agreement("agree", votes=[not condition])[0]

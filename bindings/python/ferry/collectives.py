@@ -7,11 +7,12 @@ from typing import Any, Sequence
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from . import _c, job
+from . import _c, job, own_work
 from ._c import lib
 from .bad_calls import refused_together
 from .digests import digest
 from .errors import Lost, check, class_of
+from .tidying import then_tidying
 from .values import unmasked
 
 
@@ -26,6 +27,7 @@ def _kind_of(array: NDArray[Any]) -> int:
     return digest((array.dtype, array.shape))
 
 
+@then_tidying
 @refused_together
 def broadcast(values: ArrayLike, root: int = 0, *, group: Sequence[int] | None = None) -> Any:
     """Collective, among all ranks or those in `group`. Returns the values of `root`, as a new array or a scalar.
@@ -37,12 +39,14 @@ def broadcast(values: ArrayLike, root: int = 0, *, group: Sequence[int] | None =
     return check(status, None if lacks_root else result[()])
 
 
+@then_tidying
 @refused_together
 def allgather(values: ArrayLike, *, group: Sequence[int] | None = None) -> Any:
     """Collective, among all ranks or those in `group`. Returns an array with one more axis, the first, along which lie
     the values of each in turn. Those of a failed rank are zeros. Every rank passes the same shape and type."""
     ranks = job.members_of(group)
     mine = _plain(values)
+    own_work.note_sign()  # A rank can find itself in the result.
     result = np.empty((job.size() if ranks is None else len(ranks), *mine.shape), mine.dtype)
     return check(lib.ferry_allgather_typed(*job.among(ranks), _kind_of(mine), mine.ctypes.data, result.ctypes.data,
                                            mine.nbytes), result)

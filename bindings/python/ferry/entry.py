@@ -6,11 +6,12 @@ import ctypes
 import os
 from typing import Any, Callable
 
-from . import _c, eras, open_files, other_states, saves, survival, unused, windows
+from . import _c, eras, job, open_files, other_states, saves, survival, unused, windows
 from ._c import lib
 from .bad_calls import refused_together
-from .errors import RanksFailed, check, with_message
+from .errors import Inexact, Lost, RanksFailed, check, with_message
 from .global_array import GlobalArray
+from .late_warnings import postpone
 from .patience import persist
 from .saved import OpenSave, SavedArray, SavedSegment
 from .segment import Segment, layout
@@ -31,7 +32,24 @@ def admit(**items: Any) -> None:
     Like barrier(), this raises RanksFailed, and also for a failure that a pool or an array has carried on through.
     Ranks that were missing before the call are then still among failed_ranks(), and their newcomers wait for the next.
     """
+    if not is_newcomer():
+        _prepare()
     _enter(lib.ferry_admit, items)
+
+
+def _prepare() -> None:
+    """Collective. Frees what has been dropped, and takes up any Lost. That would outrank the news of a death for as
+    long as the program writes to lost memory, and no rank is let in before the program has heard of its death."""
+    before = survival.survivors()
+    try:
+        has_dropped = survival.collective(job.allreduce_in_passing, int(unused.has_dropped()), "max")
+    except (Inexact, Lost) as warning:
+        postpone(warning)
+        has_dropped = warning.result
+        if isinstance(warning, Lost) and survival.survivors() != before:
+            survival.pass_over()
+    if has_dropped:
+        unused.collect()
 
 
 def admit_before_pool(items: dict[str, Any]) -> None:
@@ -43,14 +61,16 @@ def admit_before_pool(items: dict[str, Any]) -> None:
         raise
 
 
+@refused_together
 def _enter(admit: Callable[..., int], items: dict[str, Any]) -> None:
     handles, state = saves.described(contents := {"items": items, "watched": unused.watched_ids()})
-    unused.never_reuse_named(handles)
+    unused.keep_for_heirs(handles)
     eras.note_write()  # A newcomer might write and fail before any round has heard of it.
     was_newcomer = is_newcomer()
     try:
         with other_states.offering(contents, state):
             check(persist(admit, handles, len(handles), state, len(state)))
+        unused.keep_for_heirs(handles, alone=True)
     finally:
         if was_newcomer and not is_newcomer():
             windows.renew()

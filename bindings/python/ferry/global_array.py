@@ -15,6 +15,7 @@ from .indices import REDUCTIONS
 from .late_warnings import after_the_work
 from .like_numpy import applied
 from .segment import encoded_name
+from .tidying import once_then_tidying
 from .tiled_array import Blueprint, TiledArray, local
 
 Method = Callable[..., Any]
@@ -53,8 +54,9 @@ class GlobalArray(TiledArray):
     `a[index]` reads a copy, and `a[index] = values` assigns. Both take NumPy's indices. The copy is read-only,
     since a store into it would not reach the array as it does in NumPy; get() gives one that can be changed.
     Other ranks see a write after the writer's next fence or collective. Every call waits out a silent node, for up to
-    FERRY_GIVE_UP, and none minds that ranks have failed: their tiles are still there. In a `with` block the array is
-    freed at the end. Otherwise it is freed once no rank refers to it, when the next array is made.
+    FERRY_GIVE_UP. The tiles of failed ranks are still there, and init() says when a call tells of a death. In a `with`
+    block the array is freed at the end. Otherwise it is freed by the first collective at which no rank refers to it,
+    though arithmetic keeps up to 1 MiB a rank for its next result.
 
     What computes is collective: every rank makes the call, which happens once. An operand is a global array, or a
     number or a local array that is the same on every rank. Shapes and types combine as in NumPy. A result that is an
@@ -173,6 +175,7 @@ class GlobalArray(TiledArray):
     def name(self, name: str | None) -> None:
         self._segment.name = name
 
+    @once_then_tidying
     @refused_together
     def save(self, path: str | os.PathLike[str]) -> None:
         """Writes the array under a folder that all machines share, in place of its last save. load() reads it.

@@ -10,7 +10,7 @@ from typing import Any, Iterator, Sequence
 import numpy as np
 from numpy.typing import ArrayLike
 
-from . import _c, by_hand, failing, lost_stores
+from . import _c, failing, lost_stores, own_work
 from ._c import lib
 from .bad_calls import refused_together
 from .digests import digest
@@ -18,17 +18,27 @@ from .errors import RanksFailed, check
 from .mpi import keep_moving
 from .patience import persist, persist_in_a_pool
 from .read_only import Collective
+from .tidying import then_tidying
 from .values import RemoteValues, unmasked
 
 jobs_joined = 0
 
 
-def init(comm: Any = None) -> None:
-    """Joins the job that `ferry run` started, or makes one of the processes of an mpi4py communicator."""
+# `carry_on` spares a program one RanksFailed for each death. It is off because a sum would silently lack the share of a
+# rank that had work of its own. Turn it on if ranks have none. See journal/own-work.md.
+def init(comm: Any = None, *, carry_on: bool = False) -> None:
+    """Joins the job that `ferry run` started, or makes one of the processes of an mpi4py communicator.
+
+    Global arrays and pools finish whatever they share out, but nobody finishes a rank's own work. So once ranks may
+    have any, as after a call of rank() or a write outside a pool, the next such collective after a death raises
+    RanksFailed on all. It is done by then, and the exception has its `result`; but a pool or a block is not begun.
+    With `carry_on` the program vouches that no answer depends on such work, and those calls keep silent.
+    """
     global jobs_joined
     failing.leave()
     check(lib.ferry_init() if comm is None else _init_with(comm))
     jobs_joined += 1
+    own_work.begin(bool(carry_on), comm is not None)
 
 
 def _init_with(comm):
@@ -63,10 +73,10 @@ def finalize() -> None:
 
 
 @contextlib.contextmanager
-def session(comm: Any = None) -> Iterator[None]:
+def session(comm: Any = None, *, carry_on: bool = False) -> Iterator[None]:
     """init() and finalize(). After an exception the rank does not finalize: it fails, and holds nobody up, even if
     its process lives on."""
-    init(comm)
+    init(comm, carry_on=carry_on)
     try:
         yield
         with contextlib.suppress(RanksFailed):
@@ -79,8 +89,17 @@ def session(comm: Any = None) -> Iterator[None]:
     lost_stores.raise_any(check_all=True)
 
 
+def public_rank() -> int:
+    """-1 outside a job. A program that asks may share out work by it: see init()."""
+    own_work.note_sign()
+    return lib.ferry_rank()
+
+
+public_rank.__name__ = "rank"
+
+
 def rank() -> int:
-    """-1 outside a job."""
+    """The same for this package's own use."""
     return lib.ferry_rank()
 
 
@@ -96,7 +115,6 @@ def node_of(rank: int) -> int:
 
 def failed_ranks() -> list[int]:
     """The ranks that had failed at the last collective."""
-    by_hand.is_death_untold = False
     return [rank for rank in range(size()) if lib.ferry_rank_failed(rank)]
 
 
@@ -125,6 +143,7 @@ def members_of(group: Sequence[int] | None) -> ctypes.Array[ctypes.c_int] | None
 
     if group is None:
         return None
+    own_work.note_sign()
     ranks = [_c.integer(local(member)) for member in local(group)]
     return (ctypes.c_int * len(ranks))(*ranks)
 
@@ -134,16 +153,16 @@ def among(ranks: ctypes.Array[ctypes.c_int] | None) -> tuple[Any, int]:
     return ranks, -1 if ranks is None else len(ranks)
 
 
+@then_tidying
 @refused_together
 def barrier(*, group: Sequence[int] | None = None) -> None:
     """Collective, among all ranks or those in `group`. Like every collective, it begins with a fence.
     It raises RanksFailed once for each failure, even one that a pool or a global array has carried on through."""
     ranks = members_of(group)
-    if ranks is None:
-        by_hand.has_written = by_hand.is_death_untold = False
     check(lib.ferry_barrier() if ranks is None else lib.ferry_barrier_group(ranks, len(ranks)))
 
 
+@then_tidying
 @refused_together
 def allreduce(values: ArrayLike, reduction: str = "sum", *, group: Sequence[int] | None = None) -> Any:
     """Collective, among all ranks or those in `group`. Returns the "sum", "min" or "max" of the survivors' values, as a

@@ -9,7 +9,7 @@ import contextlib
 
 import numpy as np
 
-from . import agreement, blocks, job, sharing, shortage, survival
+from . import agreement, blocks, job, own_work, sharing, shortage, survival
 from ._c import lib
 from .errors import (ArgumentError, BoundsError, Conflict, Error, GaveUp, Inexact, Lost, NoMemory, RanksFailed,
                      StateError, check, class_of)
@@ -25,7 +25,11 @@ def joint_block(name, owners, open_accesses, write):
     """Yields open_accesses(stack, workers), and `workers` if any rank may `write`. That has the survivor that stands
     for each of `owners`."""
     losses = []  # Of earlier writes. The block's end raises them.
-    is_written, = _before_the_work(losses, agreement.require_agreement, "local_tiles", name, votes=[write])
+    own_work.note_sign()
+    try:
+        is_written, = _before_the_work(losses, agreement.require_agreement, "local_tiles", name, votes=[write])
+    except RanksFailed as failure:
+        raise RanksFailed(f"the block has not been begun, since {failure}") from None
     workers = sharing.workers_of(owners)
     with contextlib.ExitStack() as accesses:
         opened, error = _outcome(open_accesses, accesses, workers)

@@ -26,13 +26,13 @@ def after_the_work(call: Call) -> Call:
         try:
             held.warnings = met
             result = call(*arguments, **options)
-            worst = met.pop(Lost, None) or met.pop(Inexact, None)
+            worst = met.pop(Lost, None) or (_death() if met.get(RanksFailed) else met.pop(Inexact, None))
         except Lost:
             met.pop(Lost, None)
             raise
         finally:
             held.warnings = None
-            for kind in met.keys() - {Unprotected}:  # The library repeats that one.
+            for kind in met.keys() - {Unprotected, RanksFailed}:  # The library repeats the one, and the other stays due.
                 postpone(met[kind])
         if worst:
             worst.result = result
@@ -41,6 +41,16 @@ def after_the_work(call: Call) -> Call:
             warnings.warn(met[Unprotected], stacklevel=2)
         return result
     return cast(Call, whole)
+
+
+def _death():
+    """Tells of the failures that own_work.py has found to matter."""
+    lib.ferry_tell_of_failures()
+    failed = [rank for rank in range(lib.ferry_size()) if lib.ferry_rank_failed(rank)]
+    who = f"the ranks {failed} have failed" if failed else "ranks have failed, and come back"
+    return RanksFailed(f"{who}. If ranks have work of their own, the arrays may lack theirs: catch ferry.RanksFailed, and "
+                       "finish it. If all work goes through pools and calls on global arrays, pass carry_on=True to "
+                       "ferry.session(), or set FERRY_CARRY_ON=on")
 
 
 def hold(warning):

@@ -7,14 +7,17 @@ import ctypes
 import threading
 from typing import Any, Callable, Iterator, Mapping, Sequence
 
-from . import _c, entry, job, survival
+from . import _c, entry, job, survival, unused
 from ._c import lib
+from .agreement import require_agreement
 from .bad_calls import refused_together
-from .errors import OK, Error, Inexact, Lost, RanksFailed, StateError, TaskError, check, class_of
+from .errors import OK, Error, Inexact, Lost, RanksFailed, StateError, TaskError, check, class_of, held
 from .global_array import GlobalArray
 from .late_warnings import postpone, with_postponed
 from .patience import persist
 from .segment import Segment
+
+_BEHIND = 2  # From ferry_place_at_entry.
 
 
 @refused_together
@@ -41,6 +44,8 @@ def tasks(count: int, outputs: Sequence[GlobalArray | Segment] = (), progress: C
     if not all(isinstance(segment, Segment) for segment in segments):
         raise TypeError("a pool's outputs must be global arrays or whole segments")
     handles = (_c.Handle * len(segments))(*(segment._handle for segment in segments))
+    if held.warnings is None and (place := lib.ferry_place_at_entry()) != _BEHIND:
+        _prepare(has_entry_point=admit is not None, follows_entry_point=bool(place))
     if admit is not None:  # Inexact cannot wait for the pool's end, where no rank that has heard of it may be left.
         survival.collective(entry.admit_before_pool, admit)
     handle = _c.Handle()
@@ -61,6 +66,26 @@ def tasks(count: int, outputs: Sequence[GlobalArray | Segment] = (), progress: C
     if progress is not None and job.rank() in survival.survivors()[:1]:
         pool._bar = progress(total=count)
     return pool
+
+
+def _prepare(*, has_entry_point: bool, follows_entry_point: bool) -> None:
+    """Collective. Tasks may read what a dead rank should have written, and a pool allows no other collective."""
+    before = survival.survivors()
+    try:
+        if follows_entry_point:  # Newcomers get the arrays that there were then.
+            require_agreement("tasks", tidies=False)
+        else:
+            unused.agree_and_free("tasks")
+    except RanksFailed as failure:
+        raise RanksFailed(f"the pool has not been begun, since {failure}") from None
+    except Inexact as warning:
+        postpone(warning)
+    except Lost as warning:
+        if not has_entry_point or survival.survivors() != before:  # The program must still find that rank failed.
+            raise
+        postpone(warning)  # The entry point raises it.
+    if follows_entry_point:
+        check(lib.ferry_stay_at_entry())
 
 
 class Pool:

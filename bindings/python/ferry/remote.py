@@ -11,7 +11,7 @@ from typing import Any, ContextManager, Iterator
 import numpy as np
 from numpy.typing import ArrayLike
 
-from . import _c, blocks, statements, windows
+from . import _c, blocks, own_work, statements, windows
 from ._c import lib
 from .attempts import Attempts
 from .errors import OK, RANKS_FAILED, TIMEOUT, UNREACHABLE, check
@@ -196,6 +196,8 @@ class RemoteArray(RemoteValues, Signals):
         only a get, so others may write. After the block the array is read-only."""
         if self._patch().dimensions > 1:
             raise ValueError("direct access needs a contiguous view")
+        if write:
+            own_work.note_write()
         if snapshot:
             return blocks.snapshot(lambda: np.asarray(self.get()), write)
         return blocks.block(self._address, self.shape, self.dtype, write, patient=bool(_c.open_pools))
@@ -205,6 +207,7 @@ class RemoteArray(RemoteValues, Signals):
         values that it had when free() was called."""
         if self.size == 0:
             return np.empty(self.shape, self.dtype)
+        own_work.note_sign()
         pointer = ctypes.c_void_p()
         check(lib.ferry_pointer(self._address, pointer))
         return windows.array_in_place(self._address, pointer.value, self.shape, self.dtype, self.strides)
@@ -255,6 +258,7 @@ class RemoteArray(RemoteValues, Signals):
     def _word(self, itemsize):
         if self.size != 1 or self.dtype.itemsize != itemsize:
             raise ValueError(f"expected a view of one element of {itemsize} bytes, and not {self}")
+        own_work.note_write()  # Whoever comes first to a mutex or a counter may take a part of its own.
         return self._address
 
     def _atomic(self, call, operands, wait):

@@ -7,7 +7,7 @@ import ctypes
 import itertools
 from typing import Any, Iterable
 
-from . import _c, eras, lost_stores
+from . import _c, eras, lost_stores, own_work
 from ._c import lib
 from .attempts import Attempts
 from .errors import (OK, TIMEOUT, UNREACHABLE, ArgumentError, Error, GaveUp, StateError, Timeout, Unreachable, check,
@@ -102,6 +102,7 @@ class Request(NoValue):
 
 def run(call, arguments, local, *, returns, wait):
     """Issues a write or an atomic on the array `local`, and returns its result, or its Request if `wait` is false."""
+    own_work.note_write()
     try:
         eras.note_write()
         return _issue(Request(local, returns), call, arguments, wait)

@@ -12,7 +12,7 @@ from typing import Any, Callable
 
 import numpy as np
 
-from . import _c, job, lost_stores, other_states, survival
+from . import _c, job, lost_stores, other_states, survival, unused
 from ._c import lib
 from .bad_calls import refused_by_its_team, refused_together
 from .datasets import copy_of
@@ -22,6 +22,7 @@ from .late_warnings import after_the_work
 from .saved import OF_A_GROUP, OpenSave, SavedArray, SavedSegment
 from .segment import AWAY_MARK, Segment
 from .state import Notes, decode as _decode, encode as _encode, only_stored, without_identities
+from .tidying import once_then_tidying
 from .tiled_array import TiledArray
 from .tiling import Tiling
 
@@ -30,6 +31,7 @@ MARK = b"ferry Python save 3\n"
 EARLIER_MARKS = b"ferry Python save 1\n", b"ferry Python save 2\n"
 
 
+@once_then_tidying
 @refused_by_its_team
 def save(path: str | os.PathLike, /, **items: Any) -> None:
     """Collective. Writes the items under a folder that all machines share, in place of its last save. Whatever
@@ -53,7 +55,7 @@ def load(path: str | os.PathLike, *, missing_ok: bool = False) -> Any:
     unless those were the default. Segments need as many ranks as before.
     """
     _c.path(path)
-    survival.collective(job.allreduce_in_passing, np.empty(0))
+    unused.agree_and_free("load")
     # `missing_ok` suits a program that starts afresh if it finds no save. It is off because it hides a mistyped path.
     # It has no gain to measure, and no journal entry of its own.
     saved = survival.collective(OpenSave.open, path, optional=missing_ok, alone=False)

@@ -21,6 +21,7 @@ from .errors import check, with_message
 from .missing_part import MissingPart
 from .remote import RemoteArray, strides_of
 from .scattering import Scattering
+from .tidying import once_then_tidying
 from .values import NoValue
 
 OPTIONAL, ALONE = 1, 2  # The flags of ferry_saved_open.
@@ -70,31 +71,37 @@ class Segment(NoValue, Scattering):
     def __iter__(self) -> Iterator[RemoteArray]:
         return (self[rank] for rank in range(lib.ferry_size() or 1))  # Outside a job the first one raises.
 
+    @once_then_tidying
     @refused_by_its_team
     def seal(self) -> None:
         """Collective. From now on writes are refused, and each node may cache what it reads."""
         check(lib.ferry_seal(self._handle))
 
+    @once_then_tidying
     @refused_by_its_team
     def seal_firmly(self) -> None:
         """Collective. As seal(), and gets wait for no other machine. Once a rank has failed, unseal() is refused."""
         check(lib.ferry_seal_firmly(self._handle))
 
+    @once_then_tidying
     @refused_by_its_team
     def unseal(self) -> None:
         """Collective."""
         check(lib.ferry_unseal(self._handle))
 
+    @once_then_tidying
     @refused_by_its_team
     def accumulate_begin(self) -> None:
         """Collective. From now on only accumulates are allowed, and each node may add up those to hot blocks."""
         check(lib.ferry_accumulate_begin(self._handle))
 
+    @once_then_tidying
     @refused_by_its_team
     def accumulate_end(self) -> None:
         """Collective. Makes the sums visible."""
         check(lib.ferry_accumulate_end(self._handle))
 
+    @once_then_tidying
     @refused_by_its_team
     def save(self, path: str | os.PathLike) -> None:
         """Collective. Writes every rank's array under a folder that all machines share, in place of its last save.
@@ -103,6 +110,7 @@ class Segment(NoValue, Scattering):
         lost_stores.raise_any(check_all=True)
         check(lib.ferry_save_all(self._handle, 1, state, len(state), _c.path(path)))
 
+    @once_then_tidying
     @refused_by_its_team
     def free(self) -> None:
         """Collective."""
@@ -143,6 +151,7 @@ def layout(shape, dtype):
 
 # `mirrored=False` and `sums` are ferry_alloc_options' `unmirrored` and `sums`. ferry.h says what each gains, why it is
 # off, when to choose it, and where the journal has it.
+@once_then_tidying
 @refused_together
 def alloc(shape: int | Sequence[int], dtype: DTypeLike = float, *, mirrored: bool = True, sums: str = "serial",
           quantum: float = 0.0, group: Sequence[int] | None = None, name: str | None = None) -> Segment:
@@ -176,6 +185,7 @@ def _options(mirrored: bool, sums: str, quantum: float) -> _c.AllocOptions:
     return _c.AllocOptions(ctypes.sizeof(_c.AllocOptions), not mirrored, _c.choice(sums, _c.SUMS), quantum)
 
 
+@once_then_tidying
 @refused_together
 def restore(path: str | os.PathLike, shape: int | Sequence[int] = 0, dtype: DTypeLike = float) -> Segment:
     """Collective, in a job of as many ranks. A saved Segment. A save holds bytes, so name the shape and type again;

@@ -2,14 +2,14 @@
 
 Mirrored memory outlives its rank, and a silent node either returns or is expelled. So a wait that timed out is worth
 repeating, as far as patience.py allows. The news that ranks have failed matters only to work that was shared out among
-them.
+them: see own_work.py.
 """
 
 from __future__ import annotations
 
 import numpy as np
 
-from . import by_hand, job
+from . import job, own_work
 from ._c import lib
 from .errors import Inexact, Lost, RanksFailed, Timeout, Unreachable, check
 from .late_warnings import after_the_work, hold
@@ -29,9 +29,7 @@ def collective(call, *arguments, **options):
     patience = Patience()
     while True:
         try:
-            result = call(*arguments, **options)
-            by_hand.end_round(job.absentees)
-            return result
+            return call(*arguments, **options)
         except Timeout as timeout:
             patience.bear(timeout)
         except (Inexact, Lost) as warning:
@@ -49,7 +47,6 @@ def collective(call, *arguments, **options):
 def pass_over():
     """A call here keeps the library's report from the program, so the calls that tell of failures still must."""
     check(lib.ferry_pass_over(False))
-    by_hand.is_death_untold = True
 
 
 def require_no_news() -> None:
@@ -61,6 +58,7 @@ def require_no_news() -> None:
             return RanksFailed(f"{failure}; their work may be half done, so nothing was written")
         return None
 
+    own_work.keep_silent()  # The caller finishes through a later death.
     if failure := collective(news):
         raise failure
 

@@ -12,10 +12,10 @@ from typing import Any, Callable, ClassVar, ContextManager, Iterable, Iterator, 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
-from . import _c, ahead, blocks, by_hand, job, lost_stores, segment, sharing, shortage, statements, survival, unused
+from . import _c, ahead, blocks, job, lost_stores, segment, sharing, shortage, statements, survival, unused
 from .bad_calls import refused_together
 from .digests import Summary
-from .errors import ArgumentError, StateError, TaskError, check
+from .errors import ArgumentError, StateError, TaskError, check, held
 from .indices import REDUCTIONS, has_arrays
 from .joint_block import joint_block
 from .late_warnings import after_the_work
@@ -35,6 +35,19 @@ MAX_DIMENSIONS = _c.DIMENSIONS - 1
 SMALL = 1 << 20  # Bytes.
 _NUMBERS = int, float, complex, np.number
 _run_write = functools.partial(run, returns=False)
+
+
+def _in_agreement(method: Callable[[Any], None]) -> Callable[[Any], None]:
+    """Decorates a call of the library's. If the program makes it, it begins as all others on global arrays do."""
+    @after_the_work
+    def agreed(array: TiledArray) -> None:
+        unused.agree_and_free((method.__name__, f"the global array {array._name}"))
+        method(array)
+
+    @functools.wraps(method)
+    def call(array: TiledArray) -> None:
+        (agreed if held.warnings is None and not _c.lib.ferry_is_newcomer() else method)(array)
+    return call
 
 
 class _Undecided:
@@ -131,7 +144,6 @@ class TiledArray(NoValue, Collective):
         return statements.watched(result, self._element_at(point))
 
     def __setitem__(self, index: Any, values: ArrayLike) -> None:
-        by_hand.note_write()
         if (point := point_of(index, self._tiling.shape)) is not None and isinstance(values, _NUMBERS):
             statements.refuse_writing_back(values, self._element_at(point))
             return self._write_one(_c.lib.ferry_put_strided, point, assigned(values, self._dtype))
@@ -148,7 +160,6 @@ class TiledArray(NoValue, Collective):
     def accumulate(self, index: Any, values: ArrayLike, scale: complex | None = None, reduction: str = "sum") -> None:
         """Adds scale * values to a[index], exactly once. It loses no other rank's sum, as `a[index] += values` would.
         `reduction` is as in RemoteArray.accumulate(). np.add.at(), np.minimum.at() and np.maximum.at() come here."""
-        by_hand.note_write()
         values, scale = terms_and_scale(local(values), scale, reduction, self.dtype)
         terms = converted(values, self.dtype)
         if (point := point_of(index, self._tiling.shape)) is not None and not terms.shape:
@@ -260,6 +271,7 @@ class TiledArray(NoValue, Collective):
         """The rank to which each holder's work goes. In a block that writes, no other sees the stores to its tiles."""
         return self._write_blocks[0] if self._write_blocks else list(self._owners)
 
+    @after_the_work
     @refused_together
     def fill(self, value: complex) -> None:
         """Sets every element."""
@@ -292,22 +304,26 @@ class TiledArray(NoValue, Collective):
                                  description=description and (description, f"the global array {self._name}"))
 
     @refused_together
+    @_in_agreement
     def seal(self) -> None:
         """From now on writes are refused, and each node may cache what it reads."""
         unused.never_reuse(self._segment)
         survival.collective(self._segment.seal)
 
     @refused_together
+    @_in_agreement
     def seal_firmly(self) -> None:
         """As seal(), and gets wait for no other machine. Once a rank has failed, unseal() raises StateError."""
         unused.never_reuse(self._segment)
         survival.collective(self._segment.seal_firmly)
 
     @refused_together
+    @_in_agreement
     def unseal(self) -> None:
         survival.collective(self._segment.unseal)
 
     @refused_together
+    @_in_agreement
     def free(self) -> None:
         is_refused = False
         ahead.forget(self._name)
@@ -443,7 +459,7 @@ class Blueprint:
         may_swap = (replacing is not None and unused.fits(replacing._name, kind, owners) and not blocks.open_blocks
                     and len(sys._current_frames()) == 1)
         spare, must_copy, freeing = unused.agree_and_free((description, self._summary), kind, not may_swap,
-                                                          may_wait=frees_later)
+                                                          may_wait=frees_later, needs_room=True)
         if spare:
             memory, tiling, holders = spare
             tiling.zero = None

@@ -96,6 +96,10 @@ const SettingDefinition kDefinitions[] = {
     // meant to share nothing. See journal/bugs/second_task_of_srun_is_not_refused.md.
     {"FERRY_SEPARATE_JOBS", &Settings::separate_jobs, "off", "",
      "Lets each copy that mpirun or srun starts be a job of its own, which is otherwise refused as a mistake."},
+    // Spares a Python program one exception for each death; there is no speed to measure. It is off because a sum would
+    // silently lack the share of a rank that had work of its own. Turn it on if none has. See journal/own-work.md.
+    {"FERRY_CARRY_ON", &Settings::carry_on, "off", "",
+     "In Python, keeps global arrays and pools silent about a death even if ranks seem to have work of their own."},
     // Lets a job start where the limit cannot be lifted; there is no speed to measure. It is off because the kernel can
     // then kill both holders of fenced data. Turn it on if the job stays far below the limit, or would end with any
     // death, as under libarmci. See journal/bugs/time_limit_kills_unlaunched_agents.md.

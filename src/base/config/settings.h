@@ -26,7 +26,7 @@ struct Settings {
   Switch trust_clock;
   bool merge, phase_exact;
   Switch pack, encrypt;
-  bool separate_jobs, accept_cpu_limit, open_etcd;
+  bool separate_jobs, carry_on, accept_cpu_limit, open_etcd;
   std::string sums, keepers, interface, agent, log, connect, inputs, newcomers;
   std::string profile;  // A folder, or empty for none.
 

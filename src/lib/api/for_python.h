@@ -26,6 +26,25 @@ ferry_status ferry_allreduce_in_passing(void* values, size_t count, ferry_type t
 // are passed over. A rank that fails during the call may have added its terms.
 ferry_status ferry_free_unused(const ferry_segment* segments, size_t count, int64_t* sums, size_t terms);
 
+// As ferry_rank, but no sign that the program tells its ranks apart.
+int ferry_own_rank();
+
+// 1 if the whole job has passed over a death that it has not been told of, plus 2 if ferry_rank has been called.
+int ferry_signs_and_news();
+
+// If there is such a death, the job's next collective reports it, whichever that is.
+ferry_status ferry_report_again();
+
+// This rank's rounds with the whole job carry the `wish` from now on. Gives whether any rank's did, in the last such
+// round since this was called before.
+int ferry_swap_wish(int wish);
+
+// 1 if the job's last collective was an entry point, 2 for a newcomer that has yet to reach the others, and otherwise 0.
+int ferry_place_at_entry();
+
+// The collectives since that entry point have changed nothing, so newcomers may still join a pool that comes next.
+ferry_status ferry_stay_at_entry();
+
 // The job's size if its last collective has counted every rank, and otherwise 0.
 int ferry_size_if_whole();
 

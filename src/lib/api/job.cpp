@@ -170,8 +170,16 @@ void ferry_hear_ctrl_c(int (*would_raise)(), int (*take)(), void (*give_back)())
 
 void ferry_before_exit(void (*flush)()) { Entrance::before_exit = flush; }
 
-int ferry_rank() {
+int ferry_own_rank() {
   return ask([](Client& client) { return int(client.attachment.rank()); }, -1);
+}
+
+int ferry_rank() {
+  const auto rank = [](Client& client) {
+    if (!client.history.was_asked_for_rank) client.history.was_asked_for_rank = true;
+    return int(client.attachment.rank());
+  };
+  return ask(rank, -1);
 }
 
 int ferry_size() {
@@ -225,6 +233,39 @@ ferry_status ferry_pass_over(int while_away) {
 ferry_status ferry_tell_of_failures() {
   return in_job(__func__, [](Client& client) {
     client.history.news.note_told(client.world);
+    return FERRY_OK;
+  });
+}
+
+int ferry_signs_and_news() {
+  const auto bits = [](Client& client) {
+    return int(client.history.news.is_due_in(client.world)) + 2 * int(client.history.was_asked_for_rank);
+  };
+  return ask(bits, 0);
+}
+
+ferry_status ferry_report_again() {
+  return in_job(__func__, [](Client& client) {
+    client.history.news.report_again();
+    return FERRY_OK;
+  });
+}
+
+int ferry_swap_wish(int wish) {
+  const auto swap = [=](Client& client) {
+    client.history.wishes = wish != 0;
+    return int(std::exchange(client.history.some_wished, false));
+  };
+  return ask(swap, 0);
+}
+
+int ferry_place_at_entry() {
+  return ask([](Client& client) { return client.entrance.is_behind() ? 2 : client.entrance.is_just_after_entry(); }, 0);
+}
+
+ferry_status ferry_stay_at_entry() {
+  return in_job(__func__, [](Client& client) {
+    client.entrance.pass_over_collectives();
     return FERRY_OK;
   });
 }

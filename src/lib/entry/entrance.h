@@ -70,6 +70,9 @@ class Entrance {
   // A group's unmirrored parts may be lost before a newcomer can ask them whether they were freed.
   void note_freed(SegmentId id);
 
+  bool is_just_after_entry() const { return history_.entered == entry_era_ && has_memory(); }
+  // The collectives since then have changed nothing, so a newcomer need not make them.
+  void pass_over_collectives() { entry_era_ = history_.entered; }
   // The last step of a pool's beginning. It has rounds only if the collective before was an entry point.
   // Neither of these throws or is refused. Where memory is short, the door stays shut.
   Status open_pool(Rounds& rounds, Bytes plan);

@@ -73,6 +73,11 @@ void FailureNews::note_told(const Team& team) {
   due_ = world_.due = Due::never;
 }
 
+void FailureNews::report_again() {
+  const std::scoped_lock lock(mutex_);
+  if (world_.due != Due::never && world_.reported > 0u) --*world_.reported;
+}
+
 void FailureNews::note_refused(const Team& team) noexcept try {
   const std::scoped_lock lock(mutex_);
   entry_of(team).refusals = refusals_asked_;

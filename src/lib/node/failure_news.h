@@ -37,6 +37,7 @@ class FailureNews {
   [[nodiscard]] bool is_due_in(const Team& team) const;
   [[nodiscard]] bool is_due_at_entry(const Team& world) const { return holds(due_, world); }
   void note_told(const Team& team);  // The program has heard of all that the team had passed over.
+  void report_again();               // Any collective of the whole job is to report what that has passed over.
 
   // ---- Saves ----
 

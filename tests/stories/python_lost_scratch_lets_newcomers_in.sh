@@ -1,7 +1,8 @@
 #!/bin/bash
 # A node crashes and comes back, so its part of an unmirrored segment is lost. A Python program goes on putting scratch data
 # to every rank, so each ferry.admit raises Lost. Then a rank of a healthy node dies in a pool, which carries on through that.
-# Its newcomer is never let in, since that death stays due until ferry.admit can raise RanksFailed. CONTROL=1 leaves out the puts to the lost part.
+# Its newcomer must be let in, so ferry.admit must raise RanksFailed for once. CONTROL=1 leaves out the puts to the lost part.
+# shellcheck source=tests/support/scene.sh
 source "$(dirname "$0")/../support/scene.sh"
 in_own_namespaces "$@"
 find_python numpy
@@ -9,7 +10,7 @@ cat >scratch.py <<'END'
 import contextlib, itertools, os, signal, time
 import ferry
 
-with ferry.session():
+with ferry.session(carry_on=True):
     state = ferry.catch_up()
     items = state or {"scratch": ferry.alloc(4, mirrored=False), "step": 0}
     scratch = items["scratch"]
