@@ -78,6 +78,14 @@ class Files(unittest.TestCase):
             assert_array_equal(loaded["read"].get(), values)
             assert_array_equal(loaded["plain"], values)
 
+    def test_an_export_without_a_name_or_with_other_arguments_on_one_rank_is_refused(self):
+        a, odd = ferry.array(VALUES), ferry.rank() == 1
+        self.assertRaises(TypeError, ferry.to_hdf5, a, "refused", None)
+        for export, arguments in (ferry.to_hdf5, ["x"]), (ferry.to_zarr, []):
+            self.assertRaisesRegex(ferry.ArgumentError, "the path", export, a, "refused" + "2" * odd, *arguments)
+            self.assertRaisesRegex(ferry.ArgumentError, "chunks", export, a, "refused", *arguments, chunks=(8, 8 + odd))
+        self.assertEqual([name for name in os.listdir() if name.startswith("refused")], [])
+
     def test_text_of_any_length_is_refused_by_name(self):
         source = write_once("text.h5", ["hydrogen", "helium"])
         self.assertRaisesRegex(TypeError, "fixed length", ferry.from_dataset, source)

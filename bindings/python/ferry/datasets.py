@@ -9,6 +9,7 @@ import inspect
 import itertools
 import math
 import os
+import re
 import secrets
 from typing import Any, Iterator
 
@@ -81,7 +82,7 @@ def to_zarr(a: TiledArray, path: str | os.PathLike, **options: Any) -> None:
     """
     import zarr
 
-    path = files.absolute(path)
+    destination, path = _described(path, options), files.absolute(path)
     if options.get("chunk_store") is not None:
         raise ValueError("an export writes nothing outside its own folder, so it takes no `chunk_store`")
     options.pop("overwrite", None)  # The draft is new. But a rank that wakes late in create() would empty it.
@@ -114,7 +115,7 @@ def to_zarr(a: TiledArray, path: str | os.PathLike, **options: Any) -> None:
             files.sync(folder)
 
     a = _exported(a)
-    token, = _export_step(1, choose_draft, description=("to_zarr", a._name), dtype=np.dtype(np.int64))
+    token, = _export_step(1, choose_draft, description=("to_zarr", a._name, destination), dtype=np.dtype(np.int64))
     draft = _draft(path, token)
     _export_step(1, create)
     _export_step(job.size(), write)
@@ -134,7 +135,9 @@ def to_hdf5(a: TiledArray, path: str | os.PathLike, name: str, **options: Any) -
     """
     import h5py
 
-    path = files.absolute(path)
+    destination, path = _described(path, options), files.absolute(path)
+    if not isinstance(name, (str, bytes)) or not name:  # HDF5 deletes a dataset that has no name.
+        raise TypeError(f"the dataset needs a name, and not {name!r}")
     properties = options.get("dcpl")
     if options.get("external") or (properties is not None and (
             properties.get_external_count() or properties.get_layout() == h5py.h5d.VIRTUAL)):
@@ -153,7 +156,7 @@ def to_hdf5(a: TiledArray, path: str | os.PathLike, name: str, **options: Any) -
         return token
 
     a = _exported(a)
-    _export_step(1, lambda _: _require_absent(path), description=("to_hdf5", a._name, name))
+    _export_step(1, lambda _: _require_absent(path), description=("to_hdf5", a._name, name, destination))
     token, = _export_step(1, write, dtype=np.dtype(np.int64))
     _export_step(1, lambda _: _publish(_draft(path, token), path))
 
@@ -166,6 +169,11 @@ def type_read_from(source: Any) -> np.dtype:
         if (dtype := source[(slice(0, 0),) * len(source.shape)].dtype).kind in "biufc":
             return dtype
     return source.dtype
+
+
+def _described(path: str | os.PathLike, options: dict[str, Any]) -> dict[str, str]:
+    """Any rank may do any step, with its own arguments. An option's text may have its address, which does not count."""
+    return {"the path": os.fsdecode(path), **{key: re.sub("0x[0-9a-f]+", "", repr(options[key])) for key in sorted(options)}}
 
 
 def _exported(a: Any) -> TiledArray:
