@@ -38,6 +38,10 @@ def outcome(code, arrays, old, are_new, in_blocks, variables):
             exec(code, scope)
         except (TypeError, ValueError, IndexError, OverflowError) as error:
             return type(error).__name__
+        except ferry.Error as error:  # Only some ranks' tiles may have an integer's negative power.
+            if type(error) is not ferry.Error or "**" not in code:
+                raise
+            return "ValueError"
     result = np.array(scope["r"])
     return result.dtype.str, result.shape, getattr(scope["r"], "tile", None), repr(result.tolist())
 
