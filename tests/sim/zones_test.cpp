@@ -203,5 +203,16 @@ TEST_P(WholeZones, CopiesShareOneOnlyWhileTheOthersHaveNoRoom) {
   EXPECT_TRUE(job->run_until([&] { return shards_in_two_zones() == 5; }, 2 * kExpel));
 }
 
+TEST_P(WholeZones, CopiesThatShareOneAreCalledUnprotectedThoughTheOtherIsDrained) {
+  start_in("aaabb");
+  job->drain(NodeId{4}, true);
+  pass(8 * kLease);
+  job->machines[4].full_until = kForever;
+  job->crash(NodeId{3}, true);
+  pass(8 * kLease);
+  ASSERT_LT(shards_in_two_zones(), 5);
+  EXPECT_TRUE(job->agent(NodeId{0}).memory.header().unprotected);
+}
+
 }  // namespace
 }  // namespace ferry::sim

@@ -41,8 +41,8 @@ bool is_huddled(const View& view, const Placement& shard) {
   bool has_farther = false;
   if (apart == Distance::zone || (apart == Distance::machine && view.node(shard.primary).zone == Zone{})) return false;
   for (NodeId id{0}; raw(id) < view.layout().nodes(); id = NodeId{raw(id) + 1}) {
-    if (!view.is_live(id) || view.is_vacating(id) || distance(view, id, shard.primary) <= apart) continue;
-    if (view.node(id).too_large == kNeverDeclined) return false;
+    if (!view.is_live(id) || view.is_leaving(id) || distance(view, id, shard.primary) <= apart) continue;
+    if (view.node(id).too_large == kNeverDeclined && !view.is_vacating(id)) return false;
     has_farther = true;
   }
   return has_farther;

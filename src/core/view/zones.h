@@ -43,7 +43,7 @@ NodeId choose_mirror_by(const Echoes& echoes, const View& view, Rank rank, NodeI
                         const std::function<bool(NodeId)>& usable);
 
 // Whether the shard's two copies would go together, though the job has other zones or machines, since all nodes there
-// have lacked room. A mirror that is only waiting for its turn to move does not count.
+// have lacked room, or are drained. A mirror that is only waiting for its turn to move does not count.
 bool is_huddled(const View& view, const Placement& shard);
 
 // Makes sure of partners in two other zones, or else in the only other one and on another machine of the node's own.

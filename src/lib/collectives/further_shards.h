@@ -19,13 +19,24 @@ inline void await_opening(const Attachment& attachment, ShardId shard) {
     std::this_thread::sleep_for(nap_after(timeout.waited(), 100us));
 }
 
+// Whether a shard that the segment would use is lost, and its rank's general one is not. A restore gives parts to the
+// failed too, and they have no vote.
+inline bool is_any_lost_alone(const Attachment& attachment, ShardId shard) {
+  const auto is_lost_alone = [&](Rank rank) {
+    return attachment.is_lost(shard_of(rank, kind_of(shard))) && !attachment.is_lost(shard_of(rank));
+  };
+  for (std::uint32_t rank = 0; kind_of(shard) == ShardKind::sums && rank < attachment.ranks(); ++rank)
+    if (is_lost_alone(Rank{rank})) return true;
+  return is_lost_alone(owner_of(shard));
+}
+
 // For the whole job. It takes one round, or two if some node does not know the shard yet. A round waits for the lanes
 // of each node to have its view, so they all know the shard if `is_usable`.
 inline Status open_further_shard(const Attachment& attachment, Rounds& rounds, ShardId shard, bool& is_usable) {
   constexpr std::uint64_t kIsUnknown = 1, kIsUnfit = 2;
   const NodeMemory& memory = attachment.memory();
   const auto vote = [&] {
-    const bool is_lost = attachment.is_lost(shard) && !attachment.is_lost(shard_of(owner_of(shard)));
+    const bool is_lost = is_any_lost_alone(attachment, shard);
     // Where a ulimit bounds the heap, segments may have left no room for more gates.
     const bool is_unfit = is_lost || memory.shape().cramped_by != 0;
     rounds.flags = is_unfit ? kIsUnfit : memory.has(shard) ? 0 : kIsUnknown;
