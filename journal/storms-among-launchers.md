@@ -77,7 +77,7 @@ The first story for a verdict that comes too soon did not catch its planted bug.
 - A launcher that has had no absence no longer waits for another that is ahead and has just read the store.
 - Without a proof, a job of 256 whose half is dead waits about 9 leases, where it was 2.5. A proof that hangs is awaited for 6.
 - A real loss still makes each launcher that sees it ask all, since that is how sleepers hear of it. It takes about four notes for each pair.
-- After a slow answer of a user's etcd, a member that hangs costs up to 12 s in place of 1.5, until a few quick answers have come.
+- After a slow answer of a user's etcd, a member that hangs costs up to 4.5 s in place of 1.5, until a few quick answers have come.
 - Not done: a repair still begins again if its new mirror lacks the store for a lease. With the storm gone, the cut above had 1 further failover. The job's end still takes 3 N² messages of etcd's watches.
 
 ## How it was checked

@@ -7,10 +7,10 @@
 **Cause.** Every failure dropped the token, though all members take it. A login costs etcd a bcrypt, about 0.1 s of a core, which goes on after the client has hung up at 1.5 s. So logins timed out and were
 repeated. Scouts, which are refused at once without a token, also ended logins that were under way.
 
-**Fix.** The token is kept until etcd refuses it. A login waits for as long as its member answers a scout, up to a minute.
+**Fix.** The token is kept until etcd refuses it. A login is not ended by other members' scouts, and has [a limit that doubles](login_waits_a_minute_for_hung_member.md).
 
 To keep the token has one danger. Etcd's simple tokens name a place in its log, and a member that was restored holds the request until it gets there, which may be never. So scouts carry no token, and
-the token is dropped if a request times out at a member that has just answered one.
+the token is dropped if a request fails at a member that has just answered one.
 
 **Cost.** After such a restore the first request waits out its limit.
 

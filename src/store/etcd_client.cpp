@@ -15,11 +15,11 @@ using Json = nlohmann::json;
 using Kind = EtcdError::Kind;
 
 // A hung member costs this much. The limit doubles, three times at most, whenever all members have failed in turn.
-constexpr Duration kFirstLimit = 1500ms, kLongestLimit = 8 * kFirstLimit;
+constexpr Duration kFirstLimit = 1500ms, kLongestLimit = 3 * kFirstLimit;
 constexpr Duration kScoutEvery = 400ms, kLimitAside = 5s;
 // A login costs etcd a tenth of a second of a core, even if the client has hung up, and all machines may log in at
-// once.
-constexpr Duration kLimitOfLogin = 60s;
+// once. So this doubles whenever one has run out of time.
+constexpr Duration kFirstLimitOfLogin = 3s, kLongestLimitOfLogin = 48s;
 constexpr int kHttpOk = 200, kHttpNotFound = 404, kHttpServerError = 500;
 constexpr int kGrpcNotFound = 5, kGrpcPermissionDenied = 7, kGrpcUnauthenticated = 16;
 constexpr char kAuthenticate[] = "auth/authenticate";
@@ -154,7 +154,8 @@ struct EtcdClient::Transfer {
 EtcdClient::EtcdClient(EtcdAccess access, std::size_t preferred)
     : access_(std::move(access)),
       multi_(new_multi(), [](void* multi) { curl_multi_cleanup(multi); }),
-      member_(preferred % known_members()) {}
+      member_(preferred % known_members()),
+      limit_of_login_(kFirstLimitOfLogin) {}
 
 EtcdClient::~EtcdClient() = default;
 
@@ -333,13 +334,15 @@ Json EtcdClient::exchange(const std::string& path, const Json& request, std::opt
   const std::size_t doublings = std::min<std::size_t>(failures_in_a_row_ / known_members(), 3);
   const Instant began = Clock::now();
   const Duration limit = std::max(usual_limit(), kFirstLimit * (1 << doublings));
-  const auto transfer = start(member_, path, request, path == kAuthenticate ? kLimitOfLogin : limit);
-  path == kAuthenticate ? finish_login(*transfer, limit) : finish(*transfer, patience);
+  const bool is_login = path == kAuthenticate;
+  const auto transfer = start(member_, path, request, is_login ? std::max(limit, limit_of_login_) : limit);
+  if (!patience && usual_limit() > kFirstLimit) patience = kFirstLimit;  // It may be the only member that is slow.
+  is_login ? finish_login(*transfer, limit) : finish(*transfer, patience);
+  if (is_login)
+    limit_of_login_ = transfer->result == CURLE_OPERATION_TIMEDOUT ? std::min(2 * limit_of_login_, kLongestLimitOfLogin)
+                                                                   : kFirstLimitOfLogin;
 
   if (const CURLcode code = *transfer->result; code != CURLE_OK) {
-    // A member that has gone back holds a request until it has reached the place at which the token was made.
-    const bool answers_scouts = !uses_scouts_ || (has_found_member_ && failures_in_a_row_ > 0);
-    if (code == CURLE_OPERATION_TIMEDOUT && answers_scouts) token_.clear();
     const std::string detail = *transfer->error ? transfer->error : curl_easy_strerror(code);
     fail(is_about_certificates(code, detail) ? Kind::refused : Kind::unavailable, detail);
   }
@@ -376,8 +379,9 @@ Json EtcdClient::exchange(const std::string& path, const Json& request, std::opt
 
 Duration EtcdClient::usual_limit() const { return std::clamp(3 * pace_, kFirstLimit, kLongestLimit); }
 
-std::unique_ptr<EtcdClient::Transfer> EtcdClient::start_scout(std::size_t member, Duration limit) {
-  return start(member, "kv/range", {{"key", to_base64("/ferry/")}}, limit, WithToken::no);
+std::unique_ptr<EtcdClient::Transfer> EtcdClient::start_scout(std::size_t member, Duration limit,
+                                                              WithToken with_token) {
+  return start(member, "kv/range", {{"key", to_base64("/ferry/")}}, limit, with_token);
 }
 
 // A login keeps its place in the member's queue for as long as that answers a scout.
@@ -389,7 +393,7 @@ void EtcdClient::finish_login(const Transfer& transfer, Duration limit) {
     if (scout && scout->result && !std::exchange(scout, nullptr)->has_found_member())
       fail(Kind::unavailable, "no answer");
     if (scout || Clock::now() < scout_at) continue;
-    scout = start_scout(member_, limit);
+    scout = start_scout(member_, limit, WithToken::no);
     scout_at = Clock::now() + limit;
   }
 }
@@ -399,7 +403,8 @@ void EtcdClient::finish_login(const Transfer& transfer, Duration limit) {
 void EtcdClient::finish(const Transfer& transfer, std::optional<Duration> patience) {
   const bool asks_all = uses_scouts_ && failures_in_a_row_ > 0 && !has_found_member_;
   Instant scout_at = kNever;
-  if (asks_all || (patience && known_members() > 1)) scout_at = Clock::now() + (asks_all ? kScoutEvery : *patience);
+  if (asks_all || (patience && (known_members() > 1 || follows_pace_)))
+    scout_at = Clock::now() + (asks_all ? kScoutEvery : *patience);
   std::size_t scouted = 0;
   std::list<std::pair<std::size_t, std::unique_ptr<Transfer>>> scouts;  // With their members.
   for (advance(); !transfer.result; wait(std::clamp<Duration>(scout_at - Clock::now(), 0s, 1s))) {
@@ -416,17 +421,22 @@ void EtcdClient::finish(const Transfer& transfer, std::optional<Duration> patien
     scout_at = Clock::now() + kScoutEvery;
     for (std::size_t count = asks_all ? known_members() : 1; count > 0; --count, ++scouted) {
       const std::size_t member =
-          asks_all ? scouted % known_members() : (member_ + 1 + scouted % (known_members() - 1)) % known_members();
+          asks_all ? scouted % known_members()
+                   : (member_ + 1 + scouted % std::max<std::size_t>(known_members() - 1, 1)) % known_members();
       const auto has_reached_it = [member](const auto& scout) {
         return scout.first == member && scout.second->is_connected();
       };
-      if (std::ranges::none_of(scouts, has_reached_it)) scouts.emplace_back(member, start_scout(member, kFirstLimit));
+      if (std::ranges::none_of(scouts, has_reached_it))
+        scouts.emplace_back(member, start_scout(member, kFirstLimit, asks_all ? WithToken::no : WithToken::yes));
     }
   }
 }
 
 void EtcdClient::fail(Kind kind, const std::string& why) {
   const EtcdError error(kind, "etcd at " + access_.urls[member_] + ": " + why);
+  // A member that has gone back answers scouts, but holds a request until it reaches the place where the token was
+  // made.
+  if (!uses_scouts_ || (has_found_member_ && failures_in_a_row_ > 0)) token_.clear();
   ++failures_in_a_row_;
   has_found_member_ = false;
   change_member();

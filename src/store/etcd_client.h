@@ -107,6 +107,7 @@ class EtcdClient {
   // perhaps to a member that has been started again since.
   void send_only_once() { sends_only_once_ = true; }
   // From now on, a request may take three times as long as the last few have, since a change of member makes work.
+  // In the added time it still moves on if another member answers a read first.
   void follow_pace() { follows_pace_ = true; }
   Duration usual_limit() const;
 
@@ -128,7 +129,7 @@ class EtcdClient {
   enum class WithToken { no, yes };
   std::unique_ptr<Transfer> start(std::size_t member, const std::string& path, const Json& request, Duration limit,
                                   WithToken with_token = WithToken::yes);
-  std::unique_ptr<Transfer> start_scout(std::size_t member, Duration limit);
+  std::unique_ptr<Transfer> start_scout(std::size_t member, Duration limit, WithToken with_token);
   void finish_login(const Transfer& transfer, Duration limit);
   void set_aside(std::unique_ptr<Transfer> transfer, std::function<void(std::string_view)> on_reply);
   void finish(const Transfer& transfer, std::optional<Duration> patience);
@@ -143,6 +144,7 @@ class EtcdClient {
   std::size_t member_, failures_in_a_row_ = 0, spares_tried_ = 0;
   bool uses_scouts_ = false, has_found_member_ = false;  // The second: by a scout, and no request has failed since.
   bool sends_only_once_ = false, follows_pace_ = false;
+  Duration limit_of_login_;
   Duration pace_{};  // The slowest of the last few answers.
   Instant connected_at_;
   std::string token_;  // Every member takes it, so it is kept until one does not.

@@ -67,14 +67,14 @@ Status save(Client& client, const char* path, const ferry_segment* handles, int 
       if (segment) refuse_while_writing(client, rounds, *segment);
       segments.push_back(segment);
     }
-    rounds.flags = client.history.news.is_refusal_due(team);
+    rounds.flags = client.history.news.vote_on_save(team);
     rounds.compare(checksum_of(identities_in(own)));
     std::vector<std::byte> taken;
     if (const Status status = settle_state(client, rounds, own, taken)) return status;
     const Bytes kept = kept_part(taken.empty() ? own : taken, rounds);
     // The loss is reported as the call's warning. That tells of no failed ranks, so a refusal stays due.
     if (rounds.warning() == FERRY_ERR_LOST) return FERRY_OK;
-    if (rounds.warning() != FERRY_ERR_RANKS_FAILED && !rounds.flags)
+    if (rounds.warning() != FERRY_ERR_RANKS_FAILED && !FailureNews::is_refusal_due(rounds.flags))
       return save_segments(client.attachment, client.rma, rounds, team, segments, kept, anchored(path));
     client.history.news.note_refused(team);
     return FERRY_ERR_NOT_SAVED;

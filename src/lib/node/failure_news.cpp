@@ -85,11 +85,18 @@ void FailureNews::note_refused(const Team& team) noexcept try {
   return;
 }
 
-bool FailureNews::is_refusal_due(const Team& team) const {
+// A newcomer leaves the failures before its life to the members that have lived through the last of them.
+std::uint64_t FailureNews::vote_on_save(const Team& team) const {
   const std::scoped_lock lock(mutex_);
   const Heard heard = heard_by(team);
-  if (refusals_asked_ > std::max(heard.refusals, world_.refusals)) return true;
-  return team.find([&](Rank rank) { return failure_of(rank) > std::max(heard.named, before_life_); }).has_value();
+  bool has_missed = refusals_asked_ > std::max(heard.refusals, world_.refusals);
+  std::uint32_t last_death = 0;
+  team.for_each([&](Rank rank) {
+    has_missed |= failure_of(rank) > std::max(heard.named, before_life_);
+    last_death = std::max(last_death, attachment_.memory().entry(rank).last_failure.load());
+  });
+  const bool has_witnessed = last_death > before_life_ || last_death <= heard.named;
+  return (has_missed ? kHasMissed : 0) | (has_witnessed ? kHasWitnessed : 0);
 }
 
 bool FailureNews::owes_refusal() const {

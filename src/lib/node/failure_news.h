@@ -44,8 +44,10 @@ class FailureNews {
   // A failure was kept from the program, and nobody knows whose work it has left undone.
   void ask_for_refusal() { ++refusals_asked_; }
   void note_refused(const Team& team) noexcept;
-  // Whether the team's next save must be refused. It does not matter which status has hidden a failure.
-  [[nodiscard]] bool is_refusal_due(const Team& team) const;
+  // Whether the team's next save must be refused, by its members' votes or-ed together. It does not matter which
+  // status has hidden a failure, or whether all who might have heard of it have died too.
+  [[nodiscard]] std::uint64_t vote_on_save(const Team& team) const;
+  [[nodiscard]] static bool is_refusal_due(std::uint64_t votes) { return votes != kHasWitnessed; }
   // Whether one was asked for since the whole job's last. Newcomers inherit that, as a group may have no other members.
   [[nodiscard]] bool owes_refusal() const;
 
@@ -65,6 +67,7 @@ class FailureNews {
   void report_again(Rank rank);
 
  private:
+  static constexpr std::uint64_t kHasMissed = 1, kHasWitnessed = 2;
   struct Heard {
     std::optional<std::uint32_t> reported;  // By a status, or else outranked by one that names the failed ranks too.
     std::uint32_t named = 0;                // By a status that says nothing else.
