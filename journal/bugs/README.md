@@ -5,9 +5,10 @@ One page for each bug: how it showed, its cause, its fix, its test, what the fix
 
 ## Open
 
-- [Open: the check takes a rank's two shards for one memory](check_takes_two_shards_for_one.md)
 These are the [known issues](../../docs/known-issues.md).
 
+- [Open: the check takes a rank's two shards for one memory](check_takes_two_shards_for_one.md)
+- [Open: with etcd 3.3 on the path, no job with `--survive` starts on three machines](old_etcd_on_path_stops_every_job.md)
 - [Open: the zeros of absent tiles have one sign](absent_tiles_have_one_sign.md)
 - [Open: a short cut doubles the time to expel a dead machine](cut_doubles_time_to_expel.md)
 - [Open: collectives wait without limit for a rank that a debugger holds](debugged_rank_hangs_collective.md)
@@ -56,6 +57,12 @@ Each page has the argument. Users find these under [what is not promised](../../
 
 ## Mended, in whole or as far as the page says
 
+- [A group's half-done work replaced its save if all members had been replaced](newcomers_save_groups_half_done_work.md)
+- [Fences gave `FERRY_OK` for two copies in one zone, if the other zone was drained](drained_zone_hides_unprotected.md)
+- [A job could not go back to its save if only a dead rank's shard for sums was lost](restore_fails_for_lost_shard_for_sums.md)
+- [Launchers stayed with a member of etcd that slowed down by degrees](slowing_member_of_etcd_expels_healthy_machines.md)
+- [Behind a proxy, launchers kept a token from a restored etcd's future](restored_etcd_behind_proxy_keeps_old_token.md)
+- [A login waited a minute for a hung member behind a shared address](login_waits_a_minute_for_hung_member.md)
 - [A late answer of etcd started a storm among launchers](late_etcd_starts_storm.md)
 - [A launcher that had never lost etcd was held by the doubts of others](canvass_of_others_holds_launcher.md)
 - [An etcd whose every answer took 2 s allowed no failover](slow_etcd_stops_failover.md)

@@ -46,7 +46,7 @@ signal_to KILL agent 1
 await_status 60 '[.shards[] | select(.state != "moved")] | length == 1 and .[0].rank == 1 and .[0].sent_bytes > 1000000' ||
   broken "the small repairs have not ended"
 holder=$(jq '.shards[] | select(.state != "moved") | .primary' log-status)
-((!CONTROL)) || { tc qdisc del dev lo root && await_mirrors; }
+((!CONTROL)) || { tc qdisc del dev lo root && await_mirrors env; }
 signal_to KILL agent "$holder"
 ((CONTROL)) || tc qdisc del dev lo root
 await_failure "$holder" && touch go
