@@ -37,6 +37,8 @@ a random vector meets it. A fresh search after the first would double the steps,
 **Cost.** In doubles the plain problems take 2% to 20% more products, by the seed. A dominant diagonal takes 17 steps for 11. Good guesses take twice the products
 that they did, and in `float32` ten times, since most passed at once. They still save two fifths of the steps in doubles.
 
+ferry itself, on one rank, gave LAPACK's values for 265 of these problems in either type, which was all that were tried.
+
 **What remains.** With five other seeds, 6 of 1,150 answers in `float32` were wrong. Each missed a state on a diagonal of 1,000 or more that lay lower by
 a ten-thousandth of the matrix's norm.
 

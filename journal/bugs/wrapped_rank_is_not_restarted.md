@@ -22,6 +22,9 @@ in `ferry_init` and at its end. The calls are in the launcher's queue before the
 program, that is the rank's end. Otherwise the wrapper's status counts, as before. Where the kernel does not tell, silence means a
 signal, unless the wrapper passes on a status from 1 to 128.
 
+The converse was wrong too: a wrapper that was killed, as a shell is by a warning, counted as its rank's death, and the program's own failure was never seen.
+The launcher inherits such a program, and now takes it for the rank.
+
 The first draft called only in `ferry_init`, and missed a newcomer that dies while it reads its input. The last word was first only at `exit`.
 On an older kernel, a job whose ranks all end by `os._exit(0)` after their session would then have had no survivor.
 
@@ -29,5 +32,5 @@ On an older kernel, a job whose ranks all end by `os._exit(0)` after their sessi
 
 **Cost.** Three local calls for each process, and one descriptor in the launcher for each wrapped rank.
 
-**What remains.** The restart waits for the wrapper's exit. A program that is killed before it has loaded the library is judged by its wrapper.
+**What remains.** The restart waits for the wrapper's exit. Of two nested wrappers, the outer one's death is still the rank's. A program that is killed before it has loaded the library is judged by its wrapper.
 Before Linux 6.15 so is one that is killed after `ferry_finalize`, and an `_exit` before that passes for a death if the wrapper gives 0 or over 128.

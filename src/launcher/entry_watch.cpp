@@ -29,6 +29,14 @@ std::vector<pid_t> EntryWatch::take_arrivals() {
   return std::exchange(arrivals_, {});
 }
 
+pid_t EntryWatch::adopt_program(Rank rank) {
+  listen();
+  Program& program = programs_[rank];
+  const bool is_in_job = program.has_joined && !program.has_said_end && program.pid != program.child;
+  if (!is_in_job || newer_linux::wait_status_of(program.process.get()) || !is_child(program.pid)) return 0;
+  return program.child = program.pid;
+}
+
 // An older kernel tells only the parent how a process has ended. There the program was killed if it has gone without a
 // word, unless its wrapper passes on a status that no signal gives, as that of _exit(3).
 Exit EntryWatch::exit_of(Rank rank, Exit of_child) {

@@ -25,6 +25,8 @@ class EntryWatch {
   void on_start(Rank rank, pid_t child) { programs_[rank] = {.child = child}; }
   // Call often. Returns the processes that have just come to their first entry point.
   std::vector<pid_t> take_arrivals();
+  // Once our child has ended: the rank's program if that has outlived it in the job, and is our child now. Otherwise 0.
+  pid_t adopt_program(Rank rank);
   // How the rank has ended, once our child has. If that was a wrapper and a signal has killed its program, this counts.
   Exit exit_of(Rank rank, Exit of_child);
 

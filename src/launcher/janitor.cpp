@@ -12,6 +12,7 @@
 
 #include "base/sys/files.h"
 #include "base/time/clock.h"
+#include "launcher/process.h"
 #include "launcher/scratch.h"
 #include "net/secret.h"
 
@@ -33,11 +34,8 @@ bool reap_children() {
 
 std::vector<pid_t> children() {
   std::vector<pid_t> found;
-  for (const std::string& name : list_folder("/proc")) {
-    const pid_t pid = std::atoi(name.c_str());
-    if (siginfo_t ignored; pid > 0 && waitid(P_PID, pid, &ignored, WEXITED | WNOHANG | WNOWAIT) == 0)
-      found.push_back(pid);
-  }
+  for (const std::string& name : list_folder("/proc"))
+    if (const pid_t pid = std::atoi(name.c_str()); is_child(pid)) found.push_back(pid);
   return found;
 }
 

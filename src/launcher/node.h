@@ -27,6 +27,7 @@ class Node {
   Event event(EventKind kind) const { return {.kind = kind, .subject = id_, .subject_incarnation = incarnation_}; }
 
   std::optional<Rank> rank_of(pid_t pid) const { return processes_.at(pid).rank; }  // Nothing for the agent.
+  void replace(pid_t wrapper, pid_t program) { processes_[program] = {processes_.extract(wrapper).mapped().rank}; }
   // What waitpid has reported.
   void on_exit(pid_t pid, Exit exit);
   void on_stop(pid_t pid, bool stopped) { processes_.at(pid).stopped = stopped; }

@@ -106,6 +106,11 @@ pid_t spawn(const Command& command) {
   return child;
 }
 
+bool is_child(pid_t pid) {
+  siginfo_t ignored;
+  return pid > 0 && waitid(P_PID, pid, &ignored, WEXITED | WNOHANG | WNOWAIT) == 0;
+}
+
 std::string beside_this_program(const std::string& name) {
   return std::filesystem::read_symlink("/proc/self/exe").replace_filename(name);
 }

@@ -29,6 +29,8 @@ struct Command {
 // The child is killed when the calling thread ends. Throws std::system_error.
 pid_t spawn(const Command& command);
 
+bool is_child(pid_t pid);  // Of this process, and not yet reaped.
+
 std::string beside_this_program(const std::string& name);
 
 // Our standard input, in a form that a process outside the terminal's foreground group can read.

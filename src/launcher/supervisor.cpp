@@ -121,10 +121,22 @@ void Supervisor::reap() {
     owners_.erase(owner);
     read_log();  // The process may have acted on an event, which is then the cause.
     const std::optional<Rank> rank = node.rank_of(pid);
+    if (rank && adopt_program(node, *rank, pid)) continue;
     const Exit exit = rank ? entry_watch_.exit_of(*rank, {status}) : Exit{status};
     node.on_exit(pid, exit);
     rank ? on_rank_exit(node, *rank, exit) : on_agent_exit(node, exit);
   }
+}
+
+// A wrapper's end is not its rank's. A warning, for one, ends a shell while the program that it ran still saves.
+bool Supervisor::adopt_program(Node& node, Rank rank, pid_t wrapper) {
+  const pid_t program = entry_watch_.adopt_program(rank);
+  if (program == 0 || !owners_.emplace(program, &node).second) return false;
+  node.replace(wrapper, program);
+  if (newcomers_.contains(rank)) newcomers_[rank] = program;
+  pid_records_[node.id()]["ranks"][view_.layout().local_rank(rank)] = program;
+  pid_file_is_stale_ = true;
+  return true;
 }
 
 void Supervisor::on_rank_exit(const Node& node, Rank rank, Exit exit) {

@@ -63,6 +63,7 @@ class Supervisor {
   // supervisor.cpp
   void step();
   void reap();
+  bool adopt_program(Node& node, Rank rank, pid_t wrapper);
   void on_rank_exit(const Node& node, Rank rank, Exit exit);
   void on_agent_exit(Node& node, Exit exit);
   void read_log();

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Behind a wrapper that forks, a rank that a signal has killed is started again, and the job exits with 0, whatever the
-# wrapper makes of its status. One that exits by itself is not started again, whatever its status.
-# The same holds on an older Linux. With CONTROL=1 the wrapper uses `exec`.
+# wrapper makes of its status. One that exits by itself is not started again, whatever its status, even if its
+# wrapper has been killed. The same holds on an older Linux. With CONTROL=1 the wrapper uses `exec`.
 # shellcheck source=tests/support/scene.sh
 source "$(dirname "$0")/../support/scene.sh"
 in_own_namespaces "$@"
@@ -15,6 +15,9 @@ cat >steps.c <<'END'
 
 static void end(const char* how) {
   const int number = atoi(strchr(how, ' '));
+  const pid_t wrapper = getppid();
+  if (how[0] == 'o' && strcmp(getenv("CONTROL"), "0") == 0 && kill(wrapper, SIGKILL) == 0)
+    while (kill(wrapper, 0) == 0) usleep(10000);
   how[0] == 'k' ? raise(number) : how[0] == '_' ? _exit(number) : exit(number);
 }
 
@@ -58,7 +61,7 @@ for kernel in env ./old_linux; do
     run "$wrapper" 'kill 9'
     ((status == 0)) || fail "the job has ended with $status behind: $wrapper"
   done
-  for end in 'exit 137' '_exit 3' 'exit 0'; do
+  for end in 'exit 137' '_exit 3' 'exit 0' 'orphaned_exit 4'; do
     run './steps; exit $?' "$end"
     ((status == ${end#* })) && ! grep -q 'came back\|killed' log || fail "$end has counted as a death, with $status"
   done
