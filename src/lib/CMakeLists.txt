@@ -13,7 +13,7 @@ add_library(ferry SHARED
   collectives/allocation.cpp collectives/passing_shortage.cpp collectives/rounds.cpp collectives/untold_sums.cpp
   collectives/scratch.cpp collectives/slices.cpp collectives/vectors.cpp api/groups.cpp
   partial_sums/fold.cpp partial_sums/range_shares.cpp partial_sums/redirect.cpp partial_sums/slots.cpp
-  partial_sums/unfolded.cpp
+  partial_sums/parked_terms.cpp partial_sums/unfolded.cpp
   profile/books.cpp profile/profile.cpp node/profile_file.cpp
   entry/entrance.cpp entry/frozen_parts.cpp entry/group_records.cpp entry/record.cpp entry/segment_record.cpp
   inputs/comparison.cpp inputs/declared.cpp inputs/launcher_link.cpp inputs/survey.cpp inputs/typed_list.cpp

@@ -5,8 +5,9 @@
 
 namespace ferry {
 
-// All but the first are *unseen*: nobody can read them before their pool or phase ends. So they need not follow what
+// All but the first are *unseen*: no rank can read them before their pool or phase ends. So they need not follow what
 // went to the same target by another shard, and later writes need not follow them. A collective waits for them all.
+// But heirs read outputs. Where there may be some, a task's sums keep their order, and are never waived.
 enum class Cover : std::uint8_t {
   ordinary,  // It waits.
   awaited,   // It waits. This is a task's sum that cannot be parked.

@@ -93,9 +93,9 @@ Job::~Job() {
   try {
     if (!testing::Test::HasFailure() && std::uncaught_exceptions() == 0) {
       expect_no_other_deaths();
-      on_all([] { EXPECT_PRED1(is_done, patiently(ferry_finalize)); });
+      if (!has_heirs_) on_all([] { EXPECT_PRED1(is_done, patiently(ferry_finalize)); });
       for (int rank = 0; rank < ranks(); ++rank) dismiss(rank);
-      EXPECT_EQ(await_exit(), 0);
+      EXPECT_EQ(await_exit(), has_heirs_ ? 1 : 0);
     }
   } catch (const std::exception& error) {
     ADD_FAILURE() << "at the end of the job: " << error.what();

@@ -45,6 +45,7 @@ class Job : public Cluster {
   std::vector<int> survivors() const;
   uint32_t dead_ranks() const;  // The others, one bit for each.
   void await_newcomer(int rank);  // Until a new process of it has come through ferry_init.
+  void expect_heirs() { has_heirs_ = true; }  // The job then ends with 1, and nobody finalizes.
   void dismiss(int rank);       // The rank exits without ferry_finalize.
 
   ferry_segment allocate(size_t bytes, ferry_alloc_options options = {});
@@ -73,6 +74,7 @@ class Job : public Cluster {
   void send(int rank, Code code, const void* step, size_t bytes);
 
   std::vector<int> sockets_;  // By rank; -1 once it is dismissed.
+  bool has_heirs_ = false;
 };
 
 }  // namespace ferry::test

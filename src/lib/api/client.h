@@ -4,6 +4,7 @@
 #include "lib/collectives/scratch.h"
 #include "lib/entry/entrance.h"
 #include "lib/node/meters.h"
+#include "lib/partial_sums/parked_terms.h"
 #include "lib/rma/accesses.h"
 #include "lib/rma/mutexes.h"
 #include "lib/tasks/pool.h"
@@ -32,6 +33,7 @@ struct Client {
   };
   std::array<Freed, 256> freed{};  // The segments of groups that were freed last, so that a stale handle tells whose.
   Entrance entrance{attachment, rma, segments, history};
+  ParkedTerms parked_terms;  // Only an heir has any.
   Watch watch;
   std::optional<Pool> pool;
 

@@ -8,6 +8,7 @@
 #include "lib/api/watched.h"
 #include "lib/collectives/untold_sums.h"
 #include "lib/inputs/comparison.h"
+#include "lib/tasks/replay.h"
 
 namespace ferry {
 namespace {
@@ -69,7 +70,7 @@ Status admit(Client& client, Rounds& rounds, const EntryCall& call) {
     if (const Status status = agree_on_inputs(client.attachment, rounds, entrance.inputs())) return status;
     Segment* hidden = nullptr;
     if (const Status status = create(client, client.world, rounds, {.backed = 0}, 0, hidden)) return status;
-    entrance.keep_record_in(*hidden);
+    entrance.keep_record_in(hidden->id);
   }
   return entrance.let_in(rounds);
 }
@@ -99,22 +100,46 @@ Status enter(Client& client, const EntryCall& call) {
   return client.entrance.enter(luggage, client.world);
 }
 
-// Survivors would hear of it from their next collective. Shards do not remember in which segment it was.
+// Survivors would hear of it from their next collective, or their pool. Shards do not remember in which segment it was.
 Status warning_for_heir(Client& client) {
-  if (!client.entrance.is_heir() ||
-      !have_failed_ranks_left_range(~0u, nullptr, client.history.told_before, client.attachment, client.rma))
+  if (!client.entrance.luggage().is_inexact &&
+      !have_failed_ranks_left_range(~0u, nullptr, client.history.told_before, client.attachment, client.rma) &&
+      !have_tasks_left_range(client.attachment, client.rma))
     return FERRY_OK;
   return explain(FERRY_ERR_INEXACT, "the failed ranks have made such a sum since their last entry point");
 }
 
-// For an heir that cannot be given that warning. Nothing reads a segment that is in a phase without partial sums.
-void refuse_exact_sums(Client& client) {
+// Nothing reads a segment that is in a phase without partial sums.
+void refuse_to_heir(Client& client, auto is_refused) {
   client.segments.for_each([&](const Segment& seen) {
-    if (seen.sums != FERRY_SUMS_EXACT) return;
+    if (!is_refused(seen)) return;
     Segment& segment = *client.segments.find(seen.id);
     segment.accumulating = true;
     segment.partial_sums.reset();
   });
+}
+
+// Only outputs with partial sums can have any parked.
+void collect_parked_terms(Client& client) {
+  if (client.entrance.plan_of_pool().empty()) return;
+  const auto terms = load<Pool::Terms>(client.entrance.plan_of_pool().data());
+  if (terms.area_bytes == 0) return;
+  const Segment* hidden = client.segments.find(terms.id);
+  Ledger ledger(client.attachment, client.rma, *hidden, terms.host, terms.cells);
+  const ParkingPlan plan = terms.parking(hidden, client.attachment.ranks());
+  if (collect_parked(client.attachment, client.rma, ledger, plan, terms.count, client.parked_terms) != FERRY_OK)
+    refuse_to_heir(client, [](const Segment& segment) { return segment.partial_sums != nullptr; });
+  client.entrance.close_pool();
+}
+
+// An heir's read has all that was confirmed, and it has been warned of what is rounded, or else the read is refused.
+Status inherit(Client& client) {
+  collect_parked_terms(client);
+  const Status warning = warning_for_heir(client);
+  if (!client.entrance.luggage().lacks_state) return warning;
+  if (warning != FERRY_OK)
+    refuse_to_heir(client, [](const Segment& segment) { return segment.sums == FERRY_SUMS_EXACT; });
+  return explain(FERRY_ERR_LOST, "the last entry point's state, which had no room; this heir has only its segments");
 }
 
 // The bindings make both kinds as one call, so their messages name that.
@@ -142,15 +167,13 @@ ferry_status ferry_catch_up(const char* path, const ferry_saved** saved) {
   return in_job(__func__, [&](Client& client) {
     if (const Status status = client.entrance.catch_up()) return status;
     const bool is_newcomer = client.entrance.is_before_entry();
+    const Status inherited = client.entrance.is_heir() ? inherit(client) : FERRY_OK;
     if (!is_newcomer && path != nullptr) return open_save(client, path, FERRY_SAVED_OPTIONAL, saved);
     if (saved == nullptr) return explain(FERRY_ERR_ARGUMENT, "the pointer to the save is null");
     if (!is_newcomer) return FERRY_OK;
     expose_adopted(client);
     *saved = open_luggage(client);
-    const Status warning = warning_for_heir(client);
-    if (!client.entrance.luggage().lacks_state) return warning;
-    if (warning != FERRY_OK) refuse_exact_sums(client);
-    return explain(FERRY_ERR_LOST, "the last entry point's state, which had no room; this heir has only its segments");
+    return inherited;
   });
 }
 

@@ -364,8 +364,10 @@ Status end_phase(Client& client, Rounds& rounds, Segment& segment) {
   segment.accumulating = false;
   if (segment.lost) rounds.warn(explain(FERRY_ERR_LOST, "partial sums of the segment"));
   const auto partial_sums = std::exchange(segment.partial_sums, {});
-  if (!partial_sums) return FERRY_OK;
-  if (const Status destroyed = destroy(client, rounds, partial_sums->scratch())) return destroyed;
+  // With their pool, shards forget that a task has rounded a sum. The record must then tell heirs.
+  if (!partial_sums && !(segment.in_pool && segment.sums == FERRY_SUMS_EXACT)) return FERRY_OK;
+  if (const Status destroyed = partial_sums ? destroy(client, rounds, partial_sums->scratch()) : FERRY_OK)
+    return destroyed;
   return client.entrance.record_partial_sums(rounds, segment, is_rounded);
 }
 

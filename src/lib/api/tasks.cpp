@@ -167,7 +167,11 @@ Status begin_pool(Client& client, Rounds& rounds, Pool::Plan plan) {
     if (const Status status = begin_phase(client, rounds, *output)) return status;
   for (Segment* output : plan.outputs) output->in_pool = true;
   plan.id = plan.hidden->id;
-  if (const Status status = client.entrance.open_pool(rounds, bytes_of<Pool::Terms>(plan))) return status;
+  // An heir adds what is parked only where it adds partial sums. It reads any other output in place.
+  const auto is_read_in_place = [](const Segment* output) { return !output->partial_sums; };
+  if (client.entrance.has_memory() && std::ranges::any_of(plan.outputs, is_read_in_place)) plan.area_bytes = 0;
+  if (const Status status = client.entrance.open_pool(rounds, bytes_of<Pool::Terms>(plan), plan.area_bytes > 0))
+    return status;
   enter_pool(client, std::move(plan), std::move(room));
   return FERRY_OK;
 }
@@ -198,6 +202,7 @@ void warn_of_lost_parts(Client& client, Rounds& rounds, const Segment& output) {
 Status end_pool(Client& client, Rounds& rounds) {
   const Pool::Plan& plan = client.pool->plan();
   const Meetings::Verdict verdict = client.pool->verdict();
+  client.entrance.close_pool();
   rounds.put_inexact_first();
   rounds.warn(client.pool->warning());
   if (client.pool->is_inexact()) rounds.warn(FERRY_ERR_INEXACT);

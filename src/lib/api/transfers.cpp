@@ -88,7 +88,7 @@ thread_local RequestId interrupted_atomic;
     return true;
   });
   const auto get = [&](ferry_request* into) {
-    if (target.segment->accumulating) return get_unfolded(client.rma, target, patch);
+    if (target.segment->accumulating) return get_unfolded(client.rma, client.parked_terms, target, patch);
     return get_by_pieces(client, target, patch, into);
   };
   if (!polling.has_lasted(from, rows_hash, client.attachment.settings().longest_wait)) return get(request);

@@ -12,13 +12,9 @@ bool takes_exact_sums(const Segment& segment, ShardKind kind) {
   return segment.shard_kind() == kind || (segment.mirrored_kind == kind && segment.partial_sums != nullptr);
 }
 
-}  // namespace
-
 // Each rank begins with its own shard, so that they do not all ask the same one at once.
-bool have_failed_ranks_left_range(std::uint32_t writers, const Team* owners, std::uint64_t era,
-                                  const Attachment& attachment, Rma& rma) {
-  if (writers == 0) return false;
-  const Receipt question{.task = era, .inexact = true, .check = writers};
+bool ask_shards(const Receipt& question, std::uint32_t writers, const Team* owners, const Attachment& attachment,
+                Rma& rma) {
   for (const ShardKind kind : kShardKinds) {
     const Team* asked = nullptr;
     const auto has_left_range = [&](const Segment& segment) {
@@ -38,5 +34,14 @@ bool have_failed_ranks_left_range(std::uint32_t writers, const Team* owners, std
   }
   return false;
 }
+
+}  // namespace
+
+bool have_failed_ranks_left_range(std::uint32_t writers, const Team* owners, std::uint64_t era,
+                                  const Attachment& attachment, Rma& rma) {
+  return writers != 0 && ask_shards({.task = era, .inexact = true, .check = writers}, writers, owners, attachment, rma);
+}
+
+bool have_tasks_left_range(const Attachment& attachment, Rma& rma) { return ask_shards({}, ~0U, nullptr, attachment, rma); }
 
 }  // namespace ferry

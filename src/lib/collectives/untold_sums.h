@@ -17,5 +17,7 @@ inline std::uint32_t writer_bit(Rank rank) { return 1u << raw(rank) % 32; }
 // segment of this rank's. Null stands for all. It waits for as long as it takes, and needs no heap.
 bool have_failed_ranks_left_range(std::uint32_t writers, const Team* owners, std::uint64_t era,
                                   const Attachment& attachment, Rma& rma);
+// The same for the tasks of the open pool, and for an heir, to which no segment is an output.
+bool have_tasks_left_range(const Attachment& attachment, Rma& rma);
 
 }  // namespace ferry

@@ -72,6 +72,7 @@ class InFlight {
   bool may_have_diverted_writes() const {
     return diverted_writes_ > 0;
   }  // To partial sums. Likewise, but with the lock.
+  bool holds_writes(ShardId shard) const { return held_.contains(shard); }
   // These two reap before they say yes.
   bool has_writes(ShardId shard) { return has_any(writes_, shard); }
   bool has_relayed_writes(ShardId shard) { return has_any(relayed_writes_, shard); }

@@ -13,6 +13,7 @@ namespace {
 
 constexpr std::uint64_t kWelcomeSignature = scramble(0x646f6f72);
 constexpr std::uint64_t kSomeHaveGroups = 1, kWritten = 2, kSomeHaveMovedOn = 4;  // Flags of the rounds.
+constexpr std::size_t kRoomForPlan = 256;
 
 // A Door's word.
 struct Signpost {
@@ -50,6 +51,7 @@ Entrance::Entrance(Attachment& attachment, Rma& rma, SegmentTable& segments, Col
       memory_(attachment, rma),
       stage_(attachment.incarnation() == 0 ? Stage::at_work : Stage::before_entry),
       door_round_(attachment.admission().rounds) {
+  pool_.reserve(kRoomForPlan);
   history.world_round = attachment.admission().rounds;
   history.failures = attachment.admission().failures;
 }
@@ -100,6 +102,11 @@ Status Entrance::before_pointer(std::byte* part, std::size_t bytes) {
 
 // ---- Those that are in the job ----
 
+void Entrance::keep_record_in(SegmentId segment) {
+  memory_.keep_in(segment);
+  rma_.pieces.expect_heirs();
+}
+
 void Entrance::vote(Rounds& rounds, Bytes state) const {
   const auto is_of_group = [&](const Segment& segment) { return !segment.team.is_all_of(attachment_.ranks()); };
   rounds.flags = !groups_.empty() || segments_.any_of(is_of_group) ? kSomeHaveGroups : 0;
@@ -140,7 +147,7 @@ Status Entrance::let_in(Rounds& rounds) {
   if (entry_era_ == 0 && began_short()) rounds.warn(FERRY_ERR_RANKS_FAILED);  // Or it might give those ranks work.
   if (!rounds.is_inexact()) rounded_.reset();                                 // The program has been told.
   const bool wants_door = !has_bad_news && (door_round_ == 0 || rounds.survivors() < attachment_.ranks());
-  if (const Status status = publish(rounds, {}, is_published)) return status;
+  if (const Status status = publish(rounds, false, is_published)) return status;
   if (wants_door && !is_published && door_round_ == 0)
     return explain(FERRY_ERR_NO_MEMORY, "there is no room for the state in mirrored memory");
   if (wants_door && is_published && !keeps_door_shut_) {
@@ -158,7 +165,7 @@ Status Entrance::record_partial_sums(Rounds& rounds, const Segment& segment, boo
   if (!has_memory()) return FERRY_OK;
   rounded_[slot_of(segment.id)] = is_rounded;
   bool is_published = false;
-  const Status status = publish(rounds, {}, is_published);
+  const Status status = publish(rounds, false, is_published);
   rounds.flags = 0;
   return status;
 }
@@ -168,10 +175,14 @@ void Entrance::note_freed(SegmentId id) {
     if (groups_[i].facts.id == id && groups_[i].facts.kind.unmirrored) memory_.note_freed(i, id);
 }
 
-Status Entrance::open_pool(Rounds& rounds, Bytes plan) {
+Status Entrance::open_pool(Rounds& rounds, Bytes plan, bool is_for_heirs) {
   pool_has_door_ = false;
-  if (history_.entered != entry_era_ + 1 || keeps_door_shut_) return FERRY_OK;
-  if (const Status status = publish(rounds, plan, pool_has_door_)) return status;
+  pool_.assign(plan.begin(), plan.end());
+  const bool follows_entry = history_.entered == entry_era_ + 1 && !keeps_door_shut_;
+  if (!follows_entry && !(is_for_heirs && has_memory())) return FERRY_OK;
+  const auto has_pointer = [](const Segment& segment) { return segment.has_pointer.load(); };
+  const bool has_moved_on = !follows_entry || stage_ != Stage::after_entry || segments_.any_of(has_pointer);
+  if (const Status status = publish(rounds, has_moved_on, pool_has_door_)) return status;
   stage_ = Stage::at_work;
   return pool_has_door_ ? open_door(rounds, 0) : FERRY_OK;
 }
@@ -182,21 +193,19 @@ Status Entrance::confirm_and_reopen(Rounds& rounds, std::uint8_t stage) {
 
 // One rank writes. If it fails, the next does, by when nothing more of the first can land. The record moves to
 // another part only if its present place is lost or too small.
-Status Entrance::publish(Rounds& rounds, Bytes pool, bool& is_published) {
-  const auto has_pointer = [](const Segment& segment) { return segment.has_pointer.load(); };
-  const bool has_moved_on = !pool.empty() && (stage_ != Stage::after_entry || segments_.any_of(has_pointer));
+Status Entrance::publish(Rounds& rounds, bool has_moved_on, bool& is_published) {
   record_era_ = history_.entered;
   for (;;) {
     memory_.hand_to(rounds.first_survivor());
     bool has_written = false;
     try {
-      has_written = memory_.writer() == attachment_.rank() && memory_.write(rounds, make_record(pool));
+      has_written = memory_.writer() == attachment_.rank() && memory_.write(rounds, make_record());
     } catch (const std::bad_alloc&) {
       memory_.drop_part();
     }
     rounds.flags = (has_written ? kWritten : 0) | (has_moved_on ? kSomeHaveMovedOn : 0);
     if (const Status status = rounds.run()) return status;
-    if (rounds.flags != 0) break;
+    if ((rounds.flags & kWritten) != 0) break;
     if (memory_.writer() != rounds.first_survivor()) continue;
     Rank host{};
     if (const Status status = choose_host(attachment_, rounds, host)) return status;
@@ -208,14 +217,14 @@ Status Entrance::publish(Rounds& rounds, Bytes pool, bool& is_published) {
   return FERRY_OK;
 }
 
-Record Entrance::make_record(Bytes pool) {
+Record Entrance::make_record() {
   Record record{.entered = history_.entered,
                 .told_before = history_.told_before,
                 .named = luggage_.named.size(),
                 .owes_refusal = history_.news.owes_refusal(),
                 .failures_shown = history_.news.shown(),
                 .state = luggage_.state,
-                .pool = {pool.begin(), pool.end()},
+                .pool = pool_,
                 .sights = all_found(),
                 .segments = groups_};
   const auto is_unmirrored = [](const SegmentRecord& group) { return group.facts.kind.unmirrored; };
@@ -243,14 +252,12 @@ Status Entrance::open_door(Rounds& rounds, std::uint8_t stage) {
 
 Status Entrance::take_over_record() try {
   const Signpost signpost = signpost_of(attachment_);
-  memory_.keep_in(attachment_.admission().door.segment);
+  keep_record_in(attachment_.admission().door.segment);
   Record record;
   if (const Status status = is_heir() ? memory_.search(record) : memory_.read(Rank(signpost.host), record))
     return turn_away(explain(status, "the record of the job's segments and state"));
-  if (is_heir()) {
-    record.pool.clear();
+  if (is_heir())
     for (SegmentRecord& segment : record.segments) open_for_heir(segment.facts);
-  }
   for (const SegmentRecord& segment : record.segments)
     if (!Team(segment.members).is_all_of(attachment_.ranks())) groups_.push_back(segment);
   std::erase_if(record.segments, [&](const SegmentRecord& segment) {
@@ -259,12 +266,12 @@ Status Entrance::take_over_record() try {
   });
   has_record_ = true;
   adopt(record.segments, attachment_, rma_, segments_);
-  luggage_ = {named_for(attachment_.rank(), record.segments, record.named), std::move(record.state),
-              record.lacks_state};
+  luggage_ = {named_for(attachment_.rank(), record.segments, record.named), std::move(record.state), record.lacks_state,
+              record.is_inexact};
   note_found(std::move(record.sights));
   if (record.owes_refusal) history_.news.ask_for_refusal();
-  pool_to_join_ = std::move(record.pool);
-  pool_has_door_ = !pool_to_join_.empty();
+  pool_.assign(record.pool.begin(), record.pool.end());
+  pool_has_door_ = !pool_.empty() && !is_heir();
   if (pool_has_door_) history_.news.inherit_shown(record.failures_shown);
 
   // At an entry point the others have made their opening fence already.
@@ -298,7 +305,7 @@ Status Entrance::enter(const Luggage& luggage, const Team& world) {
 
 std::optional<Entrance::OpenPool> Entrance::pool_to_join() const {
   if (stage_ != Stage::before_pool) return std::nullopt;
-  return OpenPool{pool_to_join_, std::uint8_t(signpost_of(attachment_).stage)};
+  return OpenPool{pool_, std::uint8_t(signpost_of(attachment_).stage)};
 }
 
 Status Entrance::turn_away(Status status) {

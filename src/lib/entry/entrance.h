@@ -29,7 +29,7 @@ class Entrance {
   struct Luggage {
     std::vector<SegmentId> named;
     std::vector<std::byte> state;
-    bool lacks_state = false;  // Only an heir's may.
+    bool lacks_state = false, is_inexact = false;  // As in Record. These are for heirs.
   };
   struct OpenPool {
     Bytes plan;
@@ -56,7 +56,7 @@ class Entrance {
   // ---- Those that are in the job ----
 
   bool has_memory() const { return memory_.segment() != SegmentId{}; }
-  void keep_record_in(const Segment& segment) { memory_.keep_in(segment.id); }
+  void keep_record_in(SegmentId segment);
   // Before the first round of an entry point, which all may refuse, and then its others. They throw only before a
   // round.
   void vote(Rounds& rounds, Bytes state) const;
@@ -73,11 +73,13 @@ class Entrance {
   bool is_just_after_entry() const { return history_.entered == entry_era_ && has_memory(); }
   // The collectives since then have changed nothing, so a newcomer need not make them.
   void pass_over_collectives() { entry_era_ = history_.entered; }
-  // The last step of a pool's beginning. It has rounds only if the collective before was an entry point.
-  // Neither of these throws or is refused. Where memory is short, the door stays shut.
-  Status open_pool(Rounds& rounds, Bytes plan);
+  // The last step of a pool's beginning. It has rounds only if the collective before was an entry point, or if heirs
+  // need the plan. Neither of these throws or is refused. Where memory is short, the door stays shut.
+  Status open_pool(Rounds& rounds, Bytes plan, bool is_for_heirs);
   // As Rounds::confirm, but it opens the pool's door again, if that had one.
   Status confirm_and_reopen(Rounds& rounds, std::uint8_t stage);
+  void close_pool() { pool_.clear(); }  // After its last meeting. Later records lack the plan.
+  Bytes plan_of_pool() const { return pool_; }
 
   // ---- Newcomers ----
 
@@ -102,8 +104,8 @@ class Entrance {
 
   bool began_short() const { return attachment_.incarnation() == 0 && attachment_.admission().failures != 0; }
   Status take_over_record();
-  Status publish(Rounds& rounds, Bytes pool, bool& is_published);
-  Record make_record(Bytes pool);
+  Status publish(Rounds& rounds, bool has_moved_on, bool& is_published);
+  Record make_record();
   Status open_door(Rounds& rounds, std::uint8_t stage);
 
   Attachment& attachment_;
@@ -125,7 +127,7 @@ class Entrance {
   std::uint64_t record_era_ = 0;  // Record::entered, of the last one.
   std::uint64_t door_round_ = 0;  // The last round that had a door.
   bool pool_has_door_ = false, has_record_ = false;
-  std::vector<std::byte> pool_to_join_;
+  std::vector<std::byte> pool_;  // The plan of the open one. Its room is reserved.
 };
 
 }  // namespace ferry

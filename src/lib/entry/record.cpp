@@ -23,6 +23,7 @@ std::vector<std::byte> encode(const Record& record) {
   out.add(std::uint64_t{record.owes_refusal});
   out.add(record.failures_shown);
   out.add(std::uint64_t{record.lacks_state});
+  out.add(std::uint64_t{record.is_inexact});
   out.add_list(record.state);
   out.add_list(record.pool);
   out.add_list(record.inputs);
@@ -42,6 +43,7 @@ Record decode(Bytes bytes) {
                 .owes_refusal = in.take<std::uint64_t>() != 0,
                 .failures_shown = in.take<std::uint64_t>(),
                 .lacks_state = in.take<std::uint64_t>() != 0,
+                .is_inexact = in.take<std::uint64_t>() != 0,
                 .state = in.take_list<std::byte>(),
                 .pool = in.take_list<std::byte>(),
                 .inputs = in.take_list<std::byte>()};
@@ -99,10 +101,11 @@ std::uint64_t RecordMemory::make_room(Rounds& rounds, ShardId shard, std::uint64
 // The last rank may die at any point. So unless one piece replaces the old record, heirs have a spare meanwhile.
 bool RecordMemory::write(Rounds& rounds, Record record) {
   record.inputs = inputs_;
+  record.is_inexact = rounds.is_inexact();
   const std::vector<std::byte> bytes = encode(record);
   if (attachment_.is_lost(home())) return false;
   if (bytes.size() <= std::min<std::uint64_t>(room_, kMaxPayload)) return replace(rounds, bytes);
-  record.lacks_state = true, record.state = outline_of(record.state), record.pool.clear(), record.inputs.clear();
+  record.lacks_state = true, record.state = outline_of(record.state), record.inputs.clear();
   const std::vector<std::byte> stateless = encode(record);
   const auto write_home = [&] { return replace(rounds, bytes) || (replace(rounds, stateless), false); };
   const auto spare = shard_of_spare();

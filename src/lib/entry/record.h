@@ -13,7 +13,8 @@ struct Record {
   std::uint64_t named = 0;                     // How many segments the program has named.
   bool owes_refusal = false;                   // As in FailureNews, of the writer.
   std::uint64_t failures_shown = 0;            // Likewise.
-  bool lacks_state = false;                    // There was no room for that, or for the pool. It serves only heirs.
+  bool lacks_state = false;                    // There was no room for that. It serves only heirs.
+  bool is_inexact = false;                     // The collective that wrote it had such a warning yet to give.
   std::vector<std::byte> state;                // The program's, or its outline if it lacks that.
   std::vector<std::byte> pool;                 // The plan of the pool that is open, if there is one.
   std::vector<std::byte> inputs;               // RecordMemory fills this in.

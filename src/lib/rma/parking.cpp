@@ -65,22 +65,20 @@ Status Parking::await_cover(Lock& lock, std::optional<Rank> target) {
   return in_flight_.wait(lock, timeout, is_covered, nullptr, [&] { return tend(std::cref(is_covered)); });
 }
 
-// A fence waits for its last sum in any case. So it parks nothing while any may yet come in time, and parks no more
-// than it must. A sum that cannot be parked would leave a gap.
+// A fence waits for its last write in any case. So it parks nothing while any may yet come in time, and parks no more
+// than it must. A write that cannot be parked would leave a gap, which an heir could see.
 InFlight::Nap Parking::tend(const IsCovered& is_covered) try {
   collect();
   const Duration lateness = in_flight_.lateness();
   const auto ops = in_flight_.ops();
-  const auto is_sum = [&](const PendingOp* pending) {
-    return pending->cover != Cover::ordinary && is_covered(*pending);
-  };
+  const auto is_due = [&](const PendingOp* pending) { return is_covered(*pending); };
   const auto must_wait = [&](const PendingOp* pending) {
-    return is_sum(pending) && (pending->cover == Cover::awaited || !in_flight_.lags(pending->slot.shard));
+    return is_due(pending) && (pending->cover != Cover::parkable || !in_flight_.lags(pending->slot.shard));
   };
   if (const auto newest = std::find_if(ops.rbegin(), ops.rend(), must_wait); newest != ops.rend())
     return {*newest, lateness / 4};
   std::vector<PendingOp*> sums;
-  std::ranges::copy_if(ops, std::back_inserter(sums), is_sum);
+  std::ranges::copy_if(ops, std::back_inserter(sums), is_due);
   const RequestId request = sums.empty() ? RequestId::none : park(sums);
   if (request == RequestId::none) return {nullptr, lateness / 4};
   const auto all = in_flight_.ops();

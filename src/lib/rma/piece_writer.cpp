@@ -56,8 +56,9 @@ auto is_write_to(ShardId shard) {
 Status PieceWriter::write(const Write& write, const Piece& piece) {
   const Action action = piece.describe(write.model);
   Lock lock = in_flight_.lock();
-  if (!write.is_unseen()) {
-    if (const Status status = wait_for_other_shards(lock, write.shard, write.destination)) return status;
+  if (!write.is_unseen() || (may_have_heirs() && is_unseen_sum(write))) {
+    if (const Status status = wait_for_other_shards(lock, write.shard, write.destination, write.is_unseen()))
+      return status;
   }
   if (is_long_fill(action)) {
     if (const Status status = wait_for_long_fills(lock, write.shard)) return status;
@@ -208,18 +209,30 @@ PackingFacts PieceWriter::packing_facts(ShardId shard, const Action& action) con
 
 // Writes to one target apply in the order issued. But a target has several shards, its partial sums lie in yet others,
 // and the agent keeps order only within a shard. So a write waits until the earlier ones that went to the same target
-// by another shard are finished.
-Status PieceWriter::wait_for_other_shards(Lock& lock, ShardId shard, ShardId destination) {
+// by another shard are finished. It would also pass those that are held, unless it can be held too. For heirs it is
+// enough that a sum is parked.
+Status PieceWriter::wait_for_other_shards(Lock& lock, ShardId shard, ShardId destination, bool may_be_held) {
   const auto has_writes = [&](ShardKind kind) {
     return kind != kind_of(shard) && in_flight_.has_writes(shard_of(owner_of(shard), kind));
   };
   constexpr std::array kSeen{ShardKind::general, ShardKind::unmirrored, ShardKind::sums};
-  if (shard == destination && !in_flight_.may_have_diverted_writes() && std::ranges::none_of(kSeen, has_writes))
+  const bool passes_held = !may_be_held && in_flight_.holds_writes(shard);
+  if (shard == destination && !passes_held && !in_flight_.may_have_diverted_writes() &&
+      std::ranges::none_of(kSeen, has_writes))
     return FERRY_OK;
-  const Status status = in_flight_.wait(lock, Timeout::usual(attachment_), [&](const PendingOp& pending) {
-    return pending.is_write() && pending.cover == Cover::ordinary &&
-           owner_of(pending.destination) == owner_of(destination) && pending.slot.shard != shard;
-  });
+  const auto would_pass = [&](const PendingOp& pending) {
+    return pending.is_write() && owner_of(pending.destination) == owner_of(destination) &&
+           (pending.slot.shard != shard || (passes_held && pending.is_held));
+  };
+  const auto is_sum_to_follow = [&](const PendingOp* pending) {
+    const bool is_uncovered = pending->cover == Cover::awaited || pending->cover == Cover::parkable;
+    return is_uncovered && would_pass(*pending) && !pending->op->is_done();
+  };
+  const Status status = may_have_heirs() && std::ranges::any_of(in_flight_.ops(), is_sum_to_follow)
+                            ? parking_.await_cover(lock, owner_of(destination))
+                            : in_flight_.wait(lock, Timeout::usual(attachment_), [&](const PendingOp& pending) {
+                                return pending.cover == Cover::ordinary && would_pass(pending);
+                              });
   return refuse_if_timed_out(status, attachment_, destination);
 }
 

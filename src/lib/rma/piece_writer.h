@@ -41,13 +41,16 @@ class PieceWriter {
   // Waits for the writes to the same target that any write to this shard would wait for.
   Status await_other_shards(ShardId shard);
 
+  void expect_heirs() { may_have_heirs_ = true; }  // See lib/cover.h.
+  bool may_have_heirs() const { return may_have_heirs_.load(std::memory_order_relaxed); }
+
  private:
   // These need InFlight's lock.
   Status reserve(Lock& lock, const Write& write, const Piece& piece, const Timeout& timeout, PendingOp*& pending);
   void stage(const Write& write, const Piece& piece, PendingOp& pending);
   Action stage(const Write& write, const Piece& piece, Action action, std::byte* payload);
   PackingFacts packing_facts(ShardId shard, const Action& action) const;
-  Status wait_for_other_shards(Lock& lock, ShardId shard, ShardId destination);
+  Status wait_for_other_shards(Lock& lock, ShardId shard, ShardId destination, bool may_be_held = false);
   Status wait_for_writes(Lock& lock, ShardId shard);
   Status wait_for_long_fills(Lock& lock, ShardId shard);
   void keep_pace(Lock& lock, ShardId shard, const Action& action);
@@ -64,6 +67,7 @@ class PieceWriter {
   InFlight& in_flight_;
   Routes& routes_;
   Parking& parking_;
+  std::atomic<bool> may_have_heirs_ = false;
   const std::unique_ptr<std::byte[]> scratch_ = std::make_unique_for_overwrite<std::byte[]>(kMaxPayload);
   // The last op that wrote to each target, which alone may be appended to. Its record may have been used again since.
   std::array<const PendingOp*, 256> newest_{};

@@ -51,9 +51,7 @@ Pool::Pool(const Attachment& attachment, Rma& rma, CollectiveHistory& history, E
       ledger_(attachment, rma, *plan_.hidden, plan_.host, plan_.cells),
       meetings_(attachment, rma, entrance, ledger_, plan_.parking(plan_.hidden, attachment.ranks()), plan_.count,
                 plan_.failures_before_claims, !plan_.hidden->unmirrored, std::move(room)) {
-  // Heirs have no pool, and so would not deliver what is parked. But they cannot read an output with partial sums.
-  const auto is_open_to_heirs = [&](const Segment* output) { return entrance.has_memory() && !output->partial_sums; };
-  may_park_ = plan_.area_bytes > 0 && std::ranges::none_of(plan_.outputs, is_open_to_heirs);
+  may_park_ = plan_.area_bytes > 0;
   if (may_park_)
     rma.parking.open(plan_.parking(plan_.hidden, attachment.ranks()).areas_of(attachment, attachment.rank()));
   first_visitor_cell = plan_.hidden->tallies.resident;
@@ -224,7 +222,8 @@ Status Pool::claim(Worker& me) {
   if (me.held.value.holds_task(plan_.count)) {
     resting_.on_claim(me.lap, me.held.value.task(), workers_.size());
     me.may_run_ahead = depth_ > 0;
-    start_attempt(me, {}, me.may_run_ahead ? Cover::waived : may_park_ ? Cover::parkable : Cover::awaited);
+    const bool is_waived = me.may_run_ahead && !rma_.pieces.may_have_heirs();
+    start_attempt(me, {}, is_waived ? Cover::waived : may_park_ ? Cover::parkable : Cover::awaited);
     me.step = Worker::running;
   } else {
     resting_.on_last_claim();

@@ -6,7 +6,7 @@ namespace ferry {
 
 // The ledger hears of it before the next claim. From then on a death costs no other run of the task.
 Status Pool::leave_open(Worker& me) {
-  if (me.cover == Cover::parkable) {
+  if (me.cover == Cover::parkable && !me.may_run_ahead) {
     Cell finished = me.held.value;
     finished.is_finished = true;
     if (const Status status = ledger_.record(me.held.cell, finished); status != FERRY_OK && status != FERRY_ERR_LOST)

@@ -16,8 +16,9 @@ Status outlast(auto call) {
 // Its functions may throw std::bad_alloc.
 class Replay {
  public:
-  Replay(const Attachment& attachment, Rma& rma, Ledger& ledger, const ParkingPlan& plan)
-      : attachment_(attachment), rma_(rma), ledger_(ledger), plan_(plan) {}
+  // With `kept`, it puts the copies there, and writes nothing.
+  Replay(const Attachment& attachment, Rma& rma, Ledger& ledger, const ParkingPlan& plan, ParkedTerms* kept)
+      : attachment_(attachment), rma_(rma), ledger_(ledger), plan_(plan), kept_(kept) {}
   Replay(const Replay&) = delete;
   ~Replay() {
     rma_.requests.abandon(gathering_.request);
@@ -31,7 +32,7 @@ class Replay {
     for (const ParkingArea& area : plan_.areas_of(attachment_, rank))
       if (const Status status = read(area)) return status;
     for (const HeldTask& held : tasks)
-      if (const Status status = deliver(held)) return status;
+      if (const Status status = kept_ != nullptr ? keep(held) : deliver(held)) return status;
     return FERRY_OK;
   }
 
@@ -70,6 +71,18 @@ class Replay {
         task->second.try_emplace(piece.action.receipt.first, Copy{piece, {payload.begin(), payload.end()}});
       parcel = parcel.subspan(piece.bytes());
     }
+  }
+
+  Status keep(const HeldTask& held) {
+    const Receipt name = ledger_.name_of(held.cell, held.value.task());
+    const auto& copies = copies_[name.task];
+    if (copies.empty()) return FERRY_OK;
+    receipts_ = {};
+    for (const auto& [part, copy] : copies) receipts_.only.insert(copy.piece.shard);
+    if (const Status status = outlast([&] { return ledger_.gather(name, receipts_, gathering_); })) return status;
+    for (const auto& [part, copy] : copies)
+      if (!receipts_.counted.has(part, copy.piece.shard)) kept_->keep(copy.piece, copy.payload);
+    return FERRY_OK;
   }
 
   // The dead rank may have taken a warning with it, which any shard may know of. So all are asked, but only once.
@@ -118,6 +131,7 @@ class Replay {
   Rma& rma_;
   Ledger& ledger_;
   const ParkingPlan& plan_;
+  ParkedTerms* const kept_;
   std::map<std::uint64_t, std::map<std::uint32_t, Copy>> copies_;  // By their task's name, and their first part.
   Ledger::Gathering receipts_;
   Resumable gathering_;
@@ -126,19 +140,23 @@ class Replay {
 };
 
 Status deliver_all(const Attachment& attachment, Rma& rma, Ledger& ledger, const ParkingPlan& plan, std::uint64_t count,
-                   std::optional<Rank> only) try {
+                   std::optional<Rank> only, ParkedTerms* kept) try {
   std::map<Rank, std::vector<HeldTask>> by_rank;
+  bool are_some_given_up = false;
   const auto note = [&](const HeldTask& held) {
     const std::optional<Rank> rank = held.runners.latest();
     const bool may_have_copies = held.value.holds_task(count) && !held.value.is_repeated;
     if (may_have_copies && rank && only.value_or(*rank) == *rank) by_rank[*rank].push_back(held);
+    are_some_given_up |= held.value.is_finished && held.value.is_repeated;
   };
   Ledger::Head head;
   Status status = ledger.read(head);
   if (status == FERRY_OK) status = ledger.for_each_cell(head, note);
-  Replay replay(attachment, rma, ledger, plan);
-  for (const auto& [rank, tasks] : by_rank) {
+  if (kept != nullptr && are_some_given_up) return FERRY_ERR_LOST;
+  Replay replay(attachment, rma, ledger, plan, kept);
+  for (auto& [rank, tasks] : by_rank) {
     if (status == FERRY_ERR_EXPELLED) break;
+    std::ranges::sort(tasks, {}, [](const HeldTask& held) { return held.value.task(); });  // As they were run.
     if (const Status failure = replay.deliver(rank, tasks)) status = failure;
   }
   return status;
@@ -152,9 +170,15 @@ Status replay_parked(const Attachment& attachment, Rma& rma, Ledger& ledger, con
                      std::uint64_t tasks, std::optional<Rank> only) {
   if (plan.area_bytes == 0) return FERRY_OK;
   const AmongRanks among_ranks(AmongRanks::Stage::midway);
-  const Status status = deliver_all(attachment, rma, ledger, plan, tasks, only);
+  const Status status = deliver_all(attachment, rma, ledger, plan, tasks, only, nullptr);
   if (status == FERRY_ERR_EXPELLED) return status;
   return outlast([&] { return rma.flusher.settle(); }) == FERRY_ERR_EXPELLED ? FERRY_ERR_EXPELLED : status;
+}
+
+Status collect_parked(const Attachment& attachment, Rma& rma, Ledger& ledger, const ParkingPlan& plan,
+                      std::uint64_t tasks, ParkedTerms& terms) {
+  const AmongRanks among_ranks(AmongRanks::Stage::midway);
+  return deliver_all(attachment, rma, ledger, plan, tasks, std::nullopt, &terms);
 }
 
 }  // namespace ferry

@@ -6,6 +6,7 @@
 // or for lack of heap, it stays there, and is run again like any other.
 #pragma once
 
+#include "lib/partial_sums/parked_terms.h"
 #include "lib/tasks/ledger.h"
 #include "lib/tasks/parking_plan.h"
 
@@ -16,5 +17,9 @@ namespace ferry {
 // other error, some copies are undelivered.
 Status replay_parked(const Attachment& attachment, Rma& rma, Ledger& ledger, const ParkingPlan& plan,
                      std::uint64_t tasks, std::optional<Rank> only);
+
+// For an heir, which delivers them only to itself. After any error, some may be missing.
+Status collect_parked(const Attachment& attachment, Rma& rma, Ledger& ledger, const ParkingPlan& plan,
+                      std::uint64_t tasks, ParkedTerms& terms);
 
 }  // namespace ferry
