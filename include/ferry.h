@@ -426,11 +426,11 @@ ferry_status ferry_tasks_begin(int64_t count, const ferry_segment* outputs, int 
  * ends the process with 1. */
 ferry_status ferry_tasks_unwatch(ferry_tasks pool);
 /* Lets each thread of this rank go on while the writes of up to `depth` of its earlier tasks are not yet durable, at
- * most 1024. ferry_tasks_next is then no fence, and no flush waits for accumulates into the outputs. Those for memory
- * that does not answer are kept back, in at most four times FERRY_STAGING. That hides fences, and keeps the rank at
- * work during a repair. It is not collective. It is off by default because a rank that fails leaves all those tasks to
- * be run again, and a repair takes longer on links that stay full. Call it if tasks take less than a second, with as
- * many as a thread runs in ten. See journal/running-ahead.md. */
+ * most 1024. ferry_tasks_next is then no fence. Nor does a flush cover accumulates into the outputs, unless the program
+ * has called ferry_admit. Those for memory that does not answer are kept back, in at most four times FERRY_STAGING.
+ * That hides fences, and keeps the rank at work during a repair. It is not collective. It is off by default because a
+ * rank that fails leaves all those tasks to be run again, and a repair takes longer on links that stay full. Call it if
+ * tasks take less than a second, with as many as a thread runs in ten. See journal/running-ahead.md. */
 ferry_status ferry_tasks_run_ahead(ferry_tasks pool, int depth);
 /* Fences the thread's last task, and claims another from the pool's shared counter. Gives -1 once every task has
  * counted; until then it waits, like a collective, for the other ranks and threads, and hands out what they left

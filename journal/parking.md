@@ -24,7 +24,7 @@ Only the chosen ones were built, except where a row says otherwise.
 | Do repeats park? | No | They come last, when the end waits anyway. So a cell's latest runner says whose areas to read. |
 | Where is the room? | Four areas a rank, in its own part and the next three of its node. They count against `FERRY_MEMORY` from the start, and get pages when used | Defining them when first needed. That is just when a machine is lost, and repairs need the room. |
 | Where do further sums for a slow shard wait? | In the heap, as ops in flight that have no slot yet | A backlog for each task, as running ahead had. Any thread's fence must cover them, and every wait would have needed a second case. |
-| Heirs? | No parking if an heir could read an output, which needs a pool without partial sums | Delivery by heirs, who have no pool. |
+| Heirs? | No parking if an heir could read an output, which needs a pool without partial sums | Delivery by heirs, who have no pool. That [went wrong](heirs-and-pools.md) once heirs could read partial sums. |
 | Does a fence wait for the repair of what it wrote long ago? | Yes, as before | `FERRY_OK` means two whole copies of all earlier writes. A move that keeps the old copy is no such repair. |
 
 Three things would have stopped a rank all the same. The mark of a partial sum goes to the block's home, so a search is now left for
