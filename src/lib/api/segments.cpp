@@ -368,7 +368,9 @@ Status end_phase(Client& client, Rounds& rounds, Segment& segment) {
   if (!partial_sums && !(segment.in_pool && segment.sums == FERRY_SUMS_EXACT)) return FERRY_OK;
   if (const Status destroyed = partial_sums ? destroy(client, rounds, partial_sums->scratch()) : FERRY_OK)
     return destroyed;
-  return client.entrance.record_partial_sums(rounds, segment, is_rounded);
+  const Status recorded = client.entrance.record_partial_sums(rounds, segment, is_rounded);
+  if (is_rounded) rounds.warn(FERRY_ERR_INEXACT);  // Only now, since heirs are refused those sums and need no warning.
+  return recorded;
 }
 
 }  // namespace ferry

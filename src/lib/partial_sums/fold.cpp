@@ -205,7 +205,6 @@ void Fold::stage(Slots slots) {
     if (!add_partial_sum(segment_, ferry_type(lacking.front().key.type), total, data)) {
       is_rounded = true;
       rounds_.flags |= kSomeRounded;
-      rounds_.warn(FERRY_ERR_INEXACT);
     }
     lacking = lacking.subspan(1);
     if (!lacking.empty()) return;
