@@ -91,6 +91,7 @@ A page tells what was known when it was written. [The architecture](../docs/inte
 | [uneven-machines](uneven-machines.md) | No slow or lost machine should set the pace: all parts of that design, measured together. Start here for the next five |
 | [shards-for-sums](shards-for-sums.md) | Shards for sums and for a pool's ledger; why default sums stay; the order of repairs |
 | [parking](parking.md) | A fence parks a copy of what is late |
+| [heirs-and-pools](heirs-and-pools.md) | What an heir reads of an open pool |
 | [eviction](eviction.md) | A holder for which writes wait loses that shard, in place of deals, laggards and link tests |
 | [resting](resting.md) | A slow node runs fewer ranks |
 | [round-trips-of-a-claim](round-trips-of-a-claim.md) | What real machines showed: no room for parking, sums that waited for a slot, and the counter's place |

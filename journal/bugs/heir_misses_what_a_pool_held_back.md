@@ -23,4 +23,7 @@ rank and of its node, running ahead, and an heir that dies before the others rea
 **A wrong guess.** The first test of running ahead fenced after every eight sums of 64 KiB, and timed out. An area of 1 MiB takes only one
 such parcel, so the fifth had no room and its fence waited, as the manual says. The test now fences after four.
 
+**A step too far.** At first the record took any warning of its collective, also that of a fold, whose sums heirs are refused anyway.
+`stories.heir_gets_no_rounded_sum` failed, since its heirs did not expect both. A fold now warns only after the record is written.
+
 **Cost.** One more record for each pool that may park, and a round trip where a task's writes to one target change shards. Both are only for programs with entry points.
