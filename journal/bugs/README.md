@@ -548,7 +548,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [In Python, a pool's entry point hid a death from the next `ferry.admit`](pools_entry_point_hides_death.md)
 - [What a program printed went into a save](printing_into_a_save.md)
 - [A test of packing failed now and then](probes_count_as_packed_data.md)
-- [Three small faults of the profile and the metrics](profile_and_metrics_mislead.md)
+- [Small faults of the profile, the status and the metrics](profile_and_metrics_mislead.md)
 - [A proxy's outage passed for the death of the nodes behind it](proxy_restart_expels_healthy_node.md)
 - [A proxy's error crashed every launcher](proxys_error_crashes_launchers.md)
 - [Once a job's older files were purged, no machine could join it](purged_old_files_bar_replacements.md)

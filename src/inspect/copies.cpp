@@ -17,6 +17,15 @@ bool is_mirrored_in_view(const Snapshot& job, std::uint32_t rank) {
   return shard == job.view.shards.end() || state_of(shard->second) == ShardState::moved;
 }
 
+// The mirror speaks for a primary that has gone.
+bool is_served_elsewhere(const Snapshot& job, std::uint32_t rank) {
+  const auto shard = job.view.shards.find(rank);
+  if (shard == job.view.shards.end()) return false;
+  const std::uint32_t primary = shard->second.primary;
+  const bool has_gone = primary == kNobody || health_of(job, primary) >= Health::silent;
+  return !job.nodes.contains(has_gone ? shard->second.mirror : primary);
+}
+
 // By rank. A shard outlives its rank, so its holders speak for a rank that has failed or is not seen.
 std::map<std::uint32_t, std::uint64_t> shard_sizes(const Snapshot& job) {
   std::map<ShardId, std::uint64_t> held;
@@ -35,7 +44,7 @@ std::map<std::uint32_t, std::uint64_t> shard_sizes(const Snapshot& job) {
 
 }  // namespace
 
-Copies copies_of(const Snapshot& job) {
+Copies copies_of(const Snapshot& job, bool is_share) {
   Copies copies;
   if (any_rank(job, &RankReport::has_used_unmirrored)) copies.unmirrored_lost = job.view.ranks_of_lost_nodes;
   Ranks seen;
@@ -52,6 +61,7 @@ Copies copies_of(const Snapshot& job) {
       copies.unprotected_ranks.insert(rank);
   copies.unsized = copies.unprotected_ranks;
   for (const auto& [rank, bytes] : shard_sizes(job)) {
+    if (is_share && is_served_elsewhere(job, rank)) continue;
     // A shard that is safe at home counts only where its own node is seen.
     const bool counts_here = seen.contains(rank) || job.view.shards.contains(rank);
     if (copies.unsized.erase(rank) > 0)

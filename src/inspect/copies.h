@@ -15,7 +15,8 @@ struct Copies {
   Ranks unprotected_ranks;        // All whose shards should have two copies, and have one.
   Ranks unsized;                  // Those of them whose size no node seen reports, so that it is not in `unprotected`.
 };
-Copies copies_of(const Snapshot& job);
+// A share leaves out the shards that other machines serve, so that the machines' shares add up to the job's memory.
+Copies copies_of(const Snapshot& job, bool is_share = false);
 
 // The ranks whose shards have two copies by the view, one of them on a silent node. Without the log, the view stays so.
 Ranks shards_in_doubt(const Snapshot& job);

@@ -165,7 +165,7 @@ class NodeReader {
     } else {
       const Op* op = memory_.checked_op(wait.op);
       if (op == nullptr || (op->is_done() && wait.cause != Wait::Cause::ticket)) return;
-      waiter.what = op->action.segment == SegmentId{} ? collective : op->action.verb == Verb::get ? read : write;
+      waiter.what = purpose_of(op->action);
       if (waiter.what == collective) read_team(*op, waiter);
       waiter.array = name_of(op->action.segment);
     }
@@ -221,6 +221,12 @@ class NodeReader {
 };
 
 }  // namespace
+
+// A request for a tally and the empty write of a flush have no segment either.
+Waiter::For purpose_of(const Action& action) {
+  if (action.verb != Verb::get) return Waiter::For::write;
+  return action.segment == SegmentId{} && action.flags == 0 ? Waiter::For::collective : Waiter::For::read;
+}
 
 NodeReport read_node(const NodeMemory& memory, bool agent_is_stopped) {
   return NodeReader(memory).read_all(agent_is_stopped);

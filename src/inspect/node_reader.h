@@ -7,6 +7,7 @@
 
 namespace ferry::inspect {
 
+Waiter::For purpose_of(const Action& action);  // Of an op that a rank waits for.
 NodeReport read_node(const NodeMemory& memory, bool agent_is_stopped);
 ViewReport read_view(const NodeMemory& memory);
 

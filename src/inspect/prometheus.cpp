@@ -110,11 +110,11 @@ std::string prometheus_text(std::span<const Snapshot> jobs) {
     for (std::size_t state = 0; state < shards.size(); ++state)
       out.gauge("shards", "Shards that are not at home and mirrored.",
                 fmt::format(R"({},state="{}")", of_job, kShardStateNames[state]), shards[state]);
-    const Copies copies = copies_of(job);
+    const Copies copies = copies_of(job, /*is_share=*/true);
     for (const auto& [state, bytes] :
          {std::pair("mirrored", copies.mirrored), std::pair("unprotected", copies.unprotected),
           std::pair("unmirrored", copies.unmirrored)})
-      out.gauge("exposed_bytes", "Memory on the nodes seen. Only what is mirrored has two copies.",
+      out.gauge("exposed_bytes", "Memory that this machine's nodes serve. Only what is mirrored has two copies.",
                 fmt::format(R"({},state="{}")", of_job, state), bytes);
     for (std::uint32_t id = 0; id < job.view.nodes; ++id)  // One that has crashed has no report.
       if (const Health health = health_of(job, id);

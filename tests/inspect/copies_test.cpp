@@ -1,6 +1,7 @@
 // No command calls memory mirrored unless it has two copies.
 #include "inspect/headroom.h"
 #include "inspect/outlook.h"
+#include "inspect/prometheus.h"
 #include "inspect/stage.h"
 #include "inspect/status.h"
 
@@ -28,6 +29,21 @@ TEST(Copies, AJobWithOnlyUnmirroredMemoryHasNoShardsAndNoFailovers) {
   }
   EXPECT_THAT(ferry_says("metrics"), HasSubstr(fmt::format("ferry_failovers_total{{ferry_job=\"{}\"}} 0", stage.job)));
   stage.finish();
+}
+
+TEST(Copies, TheMetricsOfOnlyOneMachineCountAShardThatHasMoved) {
+  for (const std::uint32_t node : {0, 1, 2}) {
+    inspect::Snapshot job;
+    job.job = "j";
+    job.view.nodes = 3;
+    job.view.shards[0] = {.home = 0, .primary = 1, .mirror = 2, .state = PlacementState::serving};
+    inspect::NodeReport& report = job.nodes[node];
+    report.agent = inspect::NodeReport::Agent::running;
+    if (node == 0) report.ranks.emplace_back().mirrored_bytes = 512;
+    if (node != 0) report.copies[shard_of(Rank{0})] = 512;
+    EXPECT_THAT(inspect::prometheus_text({&job, 1}),
+                HasSubstr(fmt::format("exposed_bytes{{ferry_job=\"j\",state=\"mirrored\"}} {}\n", node == 1 ? 512 : 0)));
+  }
 }
 
 TEST(Copies, AMixedJobShowsBothKinds) {

@@ -1,4 +1,5 @@
 // The counters, as `ferry top` and `ferry metrics` show them.
+#include "inspect/node_reader.h"
 #include "inspect/prometheus.h"
 #include "inspect/stage.h"
 #include "inspect/survey.h"
@@ -62,6 +63,13 @@ ferry_node_up{ferry_job="j",node="0"} 1
 ferry_node_up{ferry_job="j",node="1"} 0
 ferry_node_up{ferry_job="j",node="2"} 0
 #)"));
+}
+
+TEST(Waits, ForATallyOrAFlushAreNotForACollective) {
+  using enum inspect::Waiter::For;
+  EXPECT_EQ(inspect::purpose_of({.bytes = 8, .verb = Verb::get, .flags = Action::receipts}), read);
+  EXPECT_EQ(inspect::purpose_of({.verb = Verb::drop}), write);
+  EXPECT_EQ(inspect::purpose_of({.bytes = 8}), collective);
 }
 
 TEST(Names, KeepEveryScriptButNoControlOrMalformedByte) {
