@@ -32,6 +32,8 @@ Status Flusher::settle(Lock& lock, std::optional<Rank> target, Caller caller) {
 
 Status Flusher::flush(std::optional<Rank> target, Caller caller, WriteErrors::Found& found) {
   const NodeMemory& memory = attachment_.memory();
+  WriteErrors::Found found_now = found;  // A flush that runs out of time has told nothing.
+  Status met = FERRY_OK;
   if (!has_nothing_to_cover() || memory.header().shards_at_risk.get() != 0) {
     Lock lock = in_flight_.lock();
     // A copy may be lost during any wait, so the look at the copies comes last.
@@ -42,10 +44,12 @@ Status Flusher::flush(std::optional<Rank> target, Caller caller, WriteErrors::Fo
     }
     ++coverings_;  // Before another thread can find nothing to cover.
     in_flight_.written().on_flush(target, in_flight_.ops());
-    if (const Status status = in_flight_.write_errors().find(target, attachment_, found)) return status;
+    met = in_flight_.write_errors().find(target, attachment_, found_now);
   }
-  if (!writer_.has_written_mirrored_memory()) return FERRY_OK;
-  if (const Status status = wait_for_right_to_confirm()) return status;
+  const bool needs_mirrors = writer_.has_written_mirrored_memory();
+  if (const Status status = needs_mirrors ? wait_for_right_to_confirm() : FERRY_OK) return status;
+  found = found_now;
+  if (met != FERRY_OK || !needs_mirrors) return met;
   const auto is_unprotected = [&](ShardKind kind) { return memory.entry(shard_of(*target, kind)).unprotected.load(); };
   const bool unprotected = target ? is_unprotected(ShardKind::general) || is_unprotected(ShardKind::sums)
                                   : memory.header().unprotected.load();
