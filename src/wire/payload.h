@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/data/copy.h"
 #include "memory/node/receive_pool.h"
 
 namespace ferry {
@@ -45,7 +46,7 @@ class Payload {
   Payload keep() && {
     if (lasts_ || bytes_.empty()) return std::move(*this);
     Payload copy = allocate(bytes_.size());
-    std::memcpy(copy.storage(), bytes_.data(), bytes_.size());
+    copy_bytes(copy.storage(), bytes_.data(), bytes_.size());
     copy.checksum_ = checksum_;
     return copy;
   }

@@ -17,10 +17,13 @@ constexpr bool slows_string_copies(std::uintptr_t to, std::uintptr_t from) {
 
 inline constexpr std::size_t kShortCopy = 2 * KiB;  // The C library copies this much with vectors.
 
+// The C library keeps aligned words whole if both sides are aligned. What a compiler puts in its place may not.
+inline void* (*const volatile library_memmove)(void*, const void*, std::size_t) = std::memmove;
+
 [[gnu::noinline]] inline void copy_in_short_steps(std::byte* to, const std::byte* from, std::size_t bytes) {
   const bool may_overwrite_source = std::uintptr_t(to) - std::uintptr_t(from) < bytes;
   const std::size_t step = may_overwrite_source ? bytes : kShortCopy;
-  for (std::size_t at = 0; at < bytes; at += step) std::memmove(to + at, from + at, std::min(step, bytes - at));
+  for (std::size_t at = 0; at < bytes; at += step) library_memmove(to + at, from + at, std::min(step, bytes - at));
 }
 
 // As memmove.
@@ -28,7 +31,7 @@ inline void copy_bytes(std::byte* to, const std::byte* from, std::size_t bytes) 
   if (bytes > kShortCopy && slows_string_copies(std::uintptr_t(to), std::uintptr_t(from)))
     copy_in_short_steps(to, from, bytes);
   else
-    std::memmove(to, from, bytes);
+    library_memmove(to, from, bytes);
 }
 
 }  // namespace ferry

@@ -355,9 +355,9 @@ void Stream::on_data(NodeId from, const wire::Data& data, Bytes payload) {
   if (get == gets_.end()) return;
   if (data.status == FERRY_OK && payload.size() != get->work.landing.size()) return;
   if (data.status == FERRY_OK) {
-    for (const Work& joined : get->merged) std::memcpy(joined.landing.data(), payload.data(), payload.size());
+    for (const Work& joined : get->merged) copy_bytes(joined.landing.data(), payload.data(), payload.size());
     if (payload.data() != get->work.landing.data())
-      std::memcpy(get->work.landing.data(), payload.data(), payload.size());
+      copy_bytes(get->work.landing.data(), payload.data(), payload.size());
   }
   get->status = data.status;
   if (data.needs_witness && !witnesses_.has_proved(get->work, placement_) && !planted(Bug::get_without_witness)) {

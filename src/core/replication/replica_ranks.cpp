@@ -51,7 +51,7 @@ bool Replica::is_shadowed(const ByteRange& range) const {
 }
 
 void Replica::read_row(SegmentId segment, const std::byte* base, std::uint64_t offset, MutableBytes row) const {
-  std::memcpy(row.data(), base + offset, row.size());
+  load_whole(row.data(), base + offset, row.size());
   for (const StalledWrite& write : stalled_)
     if (write.shadow.range().segment == segment) write.shadow.read(offset, row);
 }
@@ -149,7 +149,8 @@ void Replica::undo_write(UnloggedTasks& tasks) {
     if (packed < tasks.before.size)
       saved.emplace_back(offset, Bytes(tasks.before.bytes + packed, std::min(size, tasks.before.size - packed)));
   });
-  for (; !saved.empty(); saved.pop_back()) std::ranges::copy(saved.back().second, base + saved.back().first);
+  for (; !saved.empty(); saved.pop_back())
+    store_once(base + saved.back().first, saved.back().second.data(), saved.back().second.size());
 }
 
 void Replica::evict(std::uint32_t local_rank) {

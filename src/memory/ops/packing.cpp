@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "memory/ops/arithmetic.h"
+#include "memory/ops/load_whole.h"
 #include "memory/ops/rounding.h"
 
 namespace ferry {
@@ -66,6 +67,7 @@ std::uint64_t coarse_bits(const Action& write) {
   return std::bit_cast<std::uint32_t>(coarse_for<float>(write.quantum_exponent));
 }
 
+// The data may be exposed memory, in which a rank is storing words.
 class Packer {
  public:
   Packer(const Action& write, const std::byte* data) : write_(write), data_(data) {}
@@ -88,7 +90,7 @@ class Packer {
       if (is_packed(frame_))
         kernels_.pack(codes_, rows_in(numbers.size()), frame_, to + used);
       else
-        std::ranges::copy(numbers, to + used);
+        load_whole(to + used, numbers.data(), numbers.size());
       descriptors[group] = descriptor_of(frame_);
       used += bytes;
     }
@@ -115,7 +117,7 @@ class Packer {
     const std::size_t rows = rows_in(numbers.size()), size = alignment_of(ferry_type(write_.type));
     const std::byte* whole_rows = numbers.data();
     if (numbers.size() % kRowBytes != 0) {
-      std::ranges::copy(numbers, codes_);
+      load_whole(codes_, numbers.data(), numbers.size());
       for (std::size_t at = numbers.size(); at < rows * kRowBytes; at += size) std::memcpy(codes_ + at, codes_, size);
       whole_rows = codes_;
     }

@@ -25,6 +25,13 @@ Vector load_part(const std::byte* rows, std::size_t row, std::size_t part) {
   return vector;
 }
 
+// For numbers that may be changing. The compiler may neither split this load nor repeat it.
+template <class Vector>
+Vector load_once(const std::byte* vectors, std::size_t index) {
+  typedef std::uint64_t Unaligned __attribute__((vector_size(kVectorBytes), aligned(1), may_alias));
+  return Vector(*reinterpret_cast<const volatile Unaligned*>(vectors + index * kVectorBytes));
+}
+
 template <class Vector>
 void store_part(std::byte* rows, std::size_t row, std::size_t part, Vector vector) {
   __builtin_memcpy(rows + row * kRowBytes + part * kVectorBytes, &vector, sizeof vector);
@@ -47,12 +54,12 @@ struct Codec {
   template <bool kKeepBits>
   static bool encode(const std::byte* numbers, std::size_t rows, Word coarse, std::byte* codes, Frame& frame) {
     const Numbers offset = offset_for(coarse);
-    const Word first = Words(load_part<Numbers>(numbers, 0, 0) + offset)[0];
+    const Word first = Words(load_once<Numbers>(numbers, 0) + offset)[0];
     Numbers least[2], most[2];  // Two of each, since one comparison would have to wait for the last.
     least[0] = least[1] = most[0] = most[1] = Numbers(repeat(first));
     Words varying{}, changed{};
     const auto take = [&](std::size_t vector, int side) {
-      const Numbers x = load_part<Numbers>(numbers, 0, vector), y = x + offset;
+      const Numbers x = load_once<Numbers>(numbers, vector), y = x + offset;
       store_part(codes, 0, vector, y);
       least[side] = least[side] < y ? least[side] : y;
       most[side] = most[side] > y ? most[side] : y;
