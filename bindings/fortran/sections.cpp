@@ -68,8 +68,10 @@ ferry_status scattered(Scattered call, ferry_segment segment, const CFI_cdesc_t&
                        const CFI_cdesc_t& values, const std::int64_t* elements, ferry_type type, const void* last) {
   const Packed which(ranks, elements[0]), where(offsets, elements[1]), local(values, elements[2]);
   ferry_addresses addresses{segment, nullptr, nullptr, 1};  // Refused.
-  // With one more dimension than the ranks, the values have a row for each address along their first.
-  const std::int64_t row = values.rank == ranks.rank + 1 ? std::max<std::int64_t>(values.dim[0].extent, 0) : 1;
+  // With one more dimension than the ranks, the values have a row for each address along their first, unless they have
+  // just one element for each.
+  const bool has_rows = values.rank == ranks.rank + 1 && elements[2] != elements[0];
+  const std::int64_t row = has_rows ? std::max<std::int64_t>(values.dim[0].extent, 0) : 1;
   const std::size_t bytes = row * values.elem_len;
   if (elements[0] >= 0 && elements[0] == elements[1] && elements[0] * row == elements[2]) {
     if (elements[2] > 0 && !(which.data() && where.data() && local.data())) return no_memory();
@@ -148,12 +150,11 @@ extern "C" [[gnu::visibility("default")]] void ferry_fortran_alloc_(const void* 
                                                                     const void* mirrored, const void* sums,
                                                                     const void* quantum, const GfortranArray* group,
                                                                     int* stat) {
-  // An unallocated array and a null pointer have no address either, and are absent. Only a constructor's bounds are 0:-1.
-  const bool is_empty_constructor = group != nullptr && group->base == nullptr && group->first_stride == 1 &&
-                                    group->first_lower_bound == 0 && group->first_upper_bound == -1;
-  if (!is_empty_constructor) return core_alloc(bytes, segment, mirrored, sums, quantum, group, stat);
-  GfortranArray empty = *group;
-  empty.base = &empty;
+  // Without an address it may be empty, unallocated or absent, and its bounds mean nothing. All are refused as empty.
+  if (group == nullptr || group->base != nullptr)
+    return core_alloc(bytes, segment, mirrored, sums, quantum, group, stat);
+  GfortranArray empty{};
+  empty.base = &empty, empty.first_stride = 1, empty.first_upper_bound = -1;
   core_alloc(bytes, segment, mirrored, sums, quantum, &empty, stat);
 }
 // The program's flags choose the name. These are for -fno-underscoring and -fsecond-underscore.

@@ -95,6 +95,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A rank that locked again and again shut the others out of GA_Lock](relocking_rank_shuts_out_ga_lock.md)
 - [A fence with a warning confirmed writes without the right to](warning_lets_cut_off_fence_confirm.md)
 - [Built at -O2, a packed get tore a word that was being stored](packed_get_tears_word.md)
+- [Fortran's gathers and scatters refused a matrix with one element for each address](fortran_gather_refuses_matrix.md)
 - [Creating mutexes hung beside an MPI transfer](armci_create_mutexes_stops_mpi.md)
 - [ARMCI_Finalize outlasted FERRY_GIVE_UP](armci_finalize_outlasts_give_up.md)
 - [libarmci's group calls did not fence](armci_group_create_does_not_fence.md)

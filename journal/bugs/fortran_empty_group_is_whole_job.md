@@ -21,3 +21,7 @@ job: the compiler drops the argument there, before the call.
 **No library can mend that.** For `call ferry_alloc(..., group=g)` with an optional `g(:)`, `gfortran -fdump-tree-original` shows `g.0 != 0B ? &parm : 0B`, where `g.0` is the
 address of the elements. That of `[integer ::]` is null. So the callee gets the same null pointer as for an absent argument, which must mean the whole job. We tried dummies of
 assumed shape, of assumed rank and of `class(*)`. The last is passed a descriptor in both cases, whose bounds were never set. The program's own `present(g)` is false too.
+
+**Mended after all.** An independent test of b208ffd2 pointed out that this holds only while the argument is optional. `ferry_alloc` now has two specific procedures, like the other
+collectives, and a group without an address is refused as empty. Its bounds are garbage, so only the address is looked at. `stories.fortran_hands_on_empty_group` runs that at `-O0` and `-O2`.
+The price is a refusal of an absent group that is handed on, and of [an unallocated one](fortran_refuses_absent_group.md): all three arrive alike. A generic name cannot tell an allocatable argument from a plain one.

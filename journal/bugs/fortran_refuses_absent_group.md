@@ -14,3 +14,5 @@ argument is absent, and it had meant the whole job.
 **Test.** `Bindings.FortranCollectives`.
 
 **Cost.** The bounds of an unallocated array are undefined. If they happen to be just those, the call is refused.
+
+**Undone since,** on purpose: such a group cannot be told from [an empty one that is handed on](fortran_empty_group_is_whole_job.md), and a refusal is the lesser harm.

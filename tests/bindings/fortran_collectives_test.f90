@@ -51,12 +51,16 @@ program collectives
   call ferry_alloc(8_c_size_t, segment, group=[(word, word=1, me - 4)], stat=stat)
   if (stat /= FERRY_ERR_ARGUMENT) error stop 12
 
-  ! To Fortran these are absent arguments, and so stand for the whole job.
-  call ferry_alloc(8_c_size_t, segment, group=unallocated)
-  call ferry_alloc(8_c_size_t, segment, group=nowhere)
-  unallocated = none
+  ! gfortran passes these as it does an empty group that has been handed on.
+  call ferry_alloc(8_c_size_t, segment, group=unallocated, stat=stat)
+  if (stat /= FERRY_ERR_ARGUMENT) error stop 13
+  call ferry_alloc(8_c_size_t, segment, group=nowhere, stat=stat)
+  if (stat /= FERRY_ERR_ARGUMENT) error stop 14
+  unallocated = [0, 1, 2, 3]
   deallocate (unallocated)
-  call ferry_alloc(8_c_size_t, segment, group=unallocated)
+  call ferry_alloc(8_c_size_t, segment, group=unallocated, stat=stat)
+  if (stat /= FERRY_ERR_ARGUMENT) error stop 15
+  call ferry_alloc(8_c_size_t, segment)
   call ferry_put(ferry_at(segment, 3 - me), me)
   call ferry_finalize()
 end program

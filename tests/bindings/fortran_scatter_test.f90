@@ -7,7 +7,7 @@ program fortran_scatter_test
   integer :: me, n, i, stat
   integer, allocatable :: ranks(:)
   integer(c_size_t), allocatable :: offsets(:, :)
-  real(c_double), allocatable :: values(:, :)
+  real(c_double), allocatable :: values(:, :), matrix(:, :)
   real(c_double) :: row(4), rows(3, 2)
   type atom
     real(c_double) :: charge = 0, mass = 0
@@ -28,6 +28,9 @@ program fortran_scatter_test
   call ferry_scatter(segment, ranks(2*n:1:-1), offsets(3, :), values(1, :))
   call ferry_gather(values(2, :), segment, ranks, offsets(3, :))
   if (any(values(2, :) /= 2*n - ranks) .or. values(1, 2) /= 2) error stop 'the last value did not stay'
+  allocate (matrix(2, n))
+  call ferry_gather(matrix, segment, ranks, offsets(3, :))
+  if (any([matrix] /= values(2, :))) error stop 'a matrix with one element for each address'
   row = -[1, 2, 3, 4] - me
   call ferry_combine(ferry_at(segment, 0, 16), row(2:1:-1), FERRY_MIN)
   call ferry_combine(ferry_at(segment, 1, 16), row(::2), FERRY_MIN)
