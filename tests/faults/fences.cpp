@@ -41,6 +41,28 @@ void lose_rank_0(Job& job, ferry_address word) {
   job.on_all([=] { expect_lost(word); });
 }
 
+// Nodes 0 and 1 confirm each other's writes. But they miss the log and node 2, which may have given them up.
+TEST(Fence, WithAWarningAlsoNeedsTheRightToConfirm) {
+  Job job({3, 1, {"FERRY_LEASE=1s", "FERRY_MIRROR_WIDTH=1", "FERRY_EXPEL=6s", "FERRY_TIMEOUT=1s"}});
+  const ferry_address sum = {job.allocate(8, {.sums = FERRY_SUMS_EXACT, .quantum = 1}), 0, 0};
+  const auto add = [=](double term) { EXPECT_OK(ferry_accumulate(sum, &term, 8, FERRY_DOUBLE, nullptr, nullptr)); };
+  job.pause_store();
+  job.pause_node(2);
+  await("the right to confirm to end", [&] {
+    return job.on(0, [=] {
+      add(1);
+      return ferry_fence() == FERRY_ERR_TIMEOUT && std::strstr(ferry_last_error(), "long missed the log") != nullptr;
+    });
+  });
+  job.on(0, [=] {
+    add(0x1p60);
+    for (int call = 0; call < 2; ++call) EXPECT_STATUS(ferry_fence(), FERRY_ERR_TIMEOUT);
+  });
+  job.resume(2);
+  job.on(0, [] { EXPECT_STATUS(patiently(ferry_fence), FERRY_ERR_INEXACT); });
+  job.resume_store();
+}
+
 // Rank 4 is stopped in its fence, so that the mirror crashes before that returns. The new one can only be on node 1.
 TEST(Fence, WaitsForACopyThatWasLostWhileItWaitedForAnotherTarget) {
   Job job(ring(3, 2));
