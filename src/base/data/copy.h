@@ -15,20 +15,20 @@ constexpr bool slows_string_copies(std::uintptr_t to, std::uintptr_t from) {
   return ahead > 0 && ahead < 64;
 }
 
-inline constexpr std::size_t kShortCopy = 2 * KiB;  // The C library copies this much with vectors.
+inline constexpr std::size_t kCopiedWithVectors = 2 * KiB;  // By the C library.
 
 // The C library keeps aligned words whole if both sides are aligned. What a compiler puts in its place may not.
 inline void* (*const volatile library_memmove)(void*, const void*, std::size_t) = std::memmove;
 
 [[gnu::noinline]] inline void copy_in_short_steps(std::byte* to, const std::byte* from, std::size_t bytes) {
   const bool may_overwrite_source = std::uintptr_t(to) - std::uintptr_t(from) < bytes;
-  const std::size_t step = may_overwrite_source ? bytes : kShortCopy;
+  const std::size_t step = may_overwrite_source ? bytes : kCopiedWithVectors;
   for (std::size_t at = 0; at < bytes; at += step) library_memmove(to + at, from + at, std::min(step, bytes - at));
 }
 
 // As memmove.
 inline void copy_bytes(std::byte* to, const std::byte* from, std::size_t bytes) {
-  if (bytes > kShortCopy && slows_string_copies(std::uintptr_t(to), std::uintptr_t(from)))
+  if (bytes > kCopiedWithVectors && slows_string_copies(std::uintptr_t(to), std::uintptr_t(from)))
     copy_in_short_steps(to, from, bytes);
   else
     library_memmove(to, from, bytes);
