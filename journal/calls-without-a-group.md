@@ -6,7 +6,7 @@ calls only when it means the world. So we read every one in its versions 5.8.2 a
 
 | Call | Global Arrays makes it for | It means | ComEx | Here |
 |---|---|---|---|---|
-| `armci_msg_igop` and its four siblings | Norms; `ga_gop` if the world is the default | The default group | Default | **Default** |
+| `armci_msg_igop` and its four siblings | Norms; `ga_gop` if the world is the default | The array's group | Default | **Default, if that has arrays** |
 | `armci_msg_sel_scope` | `ga_select_elem` | The default group | Default | Default |
 | `armci_msg_barrier`, alone | `ga_ghost_barrier` | The default group | Default | **Default** |
 | `armci_msg_barrier`, after `ARMCI_AllFence` | Every sync of the world | The world | Default | World |
@@ -24,7 +24,19 @@ calls only when it means the world. So we read every one in its versions 5.8.2 a
 | End the job at such a call under a default group | It refuses those right programs too |
 | **What Global Arrays means by each** | A barrier's meaning depends on the call before it |
 
-The last is exact for Global Arrays, which calls `ARMCI_AllFence` only just before a barrier of the world.
+The last is exact for barriers, since Global Arrays calls `ARMCI_AllFence` only just before one of the world.
+
+**It is not exact for norms.** We first read that they ask the default group which part is the caller's, and so cannot serve another group's array. That code is
+switched off. An independent test showed that the norm of the world's array under a default group, which had been right, now lacked the other groups' parts.
+Both kinds of norm make the same three calls, and read the array through a pointer. So all that `libarmci` knows is which arrays exist:
+
+| The default group has | Choice |
+|---|---|
+| No array | The world, since the array cannot be the group's |
+| Arrays | The group, as in ComEx. The norm of the world's array is then [still partial](../tests/open/ga_norm_of_world_beside_groups_array.sh) |
+
+Ending the job in the second case would refuse nearly every norm in a group, for which a program has no other way. For the world's array it has one, which
+ComEx needs too: make the world the default. Seeking the caller's term among each array's elements would take a pass over all of them, and fail for sums, ghost cells and zeros.
 
 **Meetings now compare their purposes,** so that a wrong reading ends the job and mixes nothing. In shared memory that is one more word.
 Through MPI it is a reduction of 16 bytes, which takes the place of a barrier, or runs beside the values. A broadcast, a selection and

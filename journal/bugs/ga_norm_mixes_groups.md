@@ -13,4 +13,6 @@ And nothing compared what the ranks had met for.
 **Test.** `global_arrays`, under each MPI, runs norms, ghost cells and other operations in one group, beside a group that does the same, something else
 or nothing. It also syncs the world from within groups, which a copy of ComEx's rule would break. `armci.mixup.*` has the comparison.
 
+**Attack.** An independent test found that the fix spoilt the norm of the world's array under a default group. That is mended only while the group has no array itself.
+
 **Cost.** A broadcast waits for all members. A program that calls those six itself, under a default group, must name the world if it means that.

@@ -15,6 +15,7 @@
 #include "armci/meeting.h"
 #include "armci/slabs.h"
 #include "armci/waiting.h"
+#include "base/data/bytes.h"
 
 namespace ferry::armci {
 namespace {
@@ -28,7 +29,8 @@ struct Array {
   Block block;                       // A segment id of 0 marks a free place.
   std::vector<std::uint32_t> sizes;  // By world rank. Empty unless it is in a slab.
   int held_parts = 0;                // Those that are not empty, and that their ranks have not freed.
-  bool is_own_part_freed = false, is_of_world = false;
+  bool is_own_part_freed = false;
+  std::uint64_t makers = 0;  // The fingerprint of its group.
 
   bool is_in_slab() const { return !sizes.empty(); }
 };
@@ -44,6 +46,12 @@ struct NearPart {
 // Only collectives change these, and no other thread's call may overlap one that does.
 std::vector<Array> arrays;
 std::vector<NearPart> near_parts;  // Sorted by base. None is empty.
+
+std::uint64_t fingerprint_of(const ARMCI_Group& group) {
+  std::uint64_t sum = 0;
+  for (int i = 0; i < group.size; ++i) sum += scramble(group.members[i] + 1);
+  return sum;
+}
 
 std::size_t index_of(std::uint64_t segment, std::size_t offset) {
   const auto found = std::ranges::find_if(
@@ -124,7 +132,7 @@ int allocate(void** bases, armci_size_t bytes, const ARMCI_Group& group) {
   const std::size_t index = index_of(0, 0);
   arrays.resize(std::max(arrays.size(), index + 1));
   arrays[index] = make_array(bytes, group);
-  arrays[index].is_of_world = group.size == job.world.size;
+  arrays[index].makers = fingerprint_of(group);
   for (int i = 0; i < group.size; ++i) bases[i] = name_part(index, group.members[i]);
   arrays[index].held_parts = group.size - std::count(bases, bases + group.size, nullptr);
   if (arrays[index].held_parts == 0) free_array(index, group);  // It has no name.
@@ -166,8 +174,9 @@ int release(void* own_base, const ARMCI_Group& group) {
 
 // GA_Freemem names no group, whichever its memory has.
 const ARMCI_Group& group_that_frees(void* own_base) {
-  const bool is_of_world = !own_base || arrays[near_part_at(own_base, 0, job.world.rank).index].is_of_world;
-  return is_of_world ? job.world : job.default_group;
+  if (!own_base || job.default_group.size == job.world.size) return job.world;
+  const Array& array = arrays[near_part_at(own_base, 0, job.world.rank).index];
+  return array.makers == fingerprint_of(job.default_group) ? job.default_group : job.world;
 }
 
 // Unmirrored, because no mirror would hear of stores through pointers.
@@ -224,6 +233,10 @@ ferry_address locate(const void* pointer, std::size_t bytes, int rank) {
     if (offset > size || bytes > size - offset) refuse_pointer(pointer, bytes, rank);
   }
   return address_of(array.block.segment, rank, array.block.offset + offset);
+}
+
+bool has_arrays(const ARMCI_Group& group) {
+  return std::ranges::find(arrays, fingerprint_of(group), &Array::makers) != arrays.end();
 }
 
 void forget_memory() {

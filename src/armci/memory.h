@@ -20,6 +20,8 @@ void free_segment(ferry_segment segment, const ARMCI_Group& group);
 ferry_address locate(const void* pointer, std::size_t bytes, int rank);
 
 // Drops the records, when ferry_finalize is about to free the memory.
+bool has_arrays(const ARMCI_Group& group);  // Of just those ranks. All of them get the same answer.
+
 void forget_memory();
 
 }  // namespace ferry::armci

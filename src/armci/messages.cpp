@@ -11,6 +11,7 @@
 #include "armci/completion.h"
 #include "armci/float_reductions.h"
 #include "armci/meeting.h"
+#include "armci/memory.h"
 #include "armci/waiting.h"
 
 namespace ferry::armci {
@@ -100,6 +101,11 @@ void select(const ARMCI_Group& group, void* record, int bytes, std::string_view 
 // Where a call names no group, it is among those whom Global Arrays means by it (journal/calls-without-a-group.md).
 // It syncs the world with ARMCI_AllFence and a barrier. A barrier alone is that of the default group's ghost cells.
 const ARMCI_Group& at_barrier() { return follows_all_fence() ? job.world : job.default_group; }
+// Its norms mean the group of an array that they do not name. That is the world if the default group has none.
+const ARMCI_Group& reducing() {
+  const ARMCI_Group& group = job.default_group;
+  return group.size < job.world.size && !has_arrays(group) && has_arrays(job.world) ? job.world : group;
+}
 const ARMCI_Group& selecting(int scope) { return scope == SCOPE_ALL ? job.default_group : in_scope(scope, job.world); }
 
 // A rank cannot wait until it has itself received, so MPI gets a copy, which stays until it has been read.
@@ -185,7 +191,7 @@ void armci_msg_reduce_scope(int scope, void* values, int count, const char* oper
 
 #define FERRY_ARMCI_REDUCTIONS(name, Value, type)                                                    \
   void armci_msg_##name(Value* values, int count, const char* operation) {                           \
-    reduce(job.default_group, values, count, operation, type);                                       \
+    reduce(reducing(), values, count, operation, type);                                              \
   }                                                                                                  \
   void armci_msg_group_##name(Value* values, int count, const char* operation, ARMCI_Group* group) { \
     reduce(*group, values, count, operation, type);                                                  \

@@ -161,7 +161,9 @@ const std::function<void(int)> kOperations[] = {[](int value) { take_norms<doubl
                                                 exchange};
 
 TEST(GlobalArrays, KeepsApartGroupsThatDoTheSame) {
+  const int of_the_world = create(C_DBL, {4});
   for (const auto& operation : kOperations) in_halves([&](int half) { operation(1 + half); });
+  GA_Destroy(of_the_world);
 }
 
 TEST(GlobalArrays, KeepsApartGroupsThatDoSomethingElse) {
@@ -202,6 +204,9 @@ TEST(GlobalArrays, StillReachesTheWorldFromAGroup) {
     NGA_Get(array, &first, &last, all, nullptr);
     for (const double seen : all) EXPECT_EQ(seen, value);
     EXPECT_EQ(GA_Ddot(array, array), 4 * value * value);
+    double norm;
+    GA_Norm1(array, &norm);
+    EXPECT_EQ(norm, 4 * value);
     GA_Pgroup_brdcst(world, &sent, sizeof sent, 3);
     EXPECT_EQ(sent, 3);
   });

@@ -42,7 +42,7 @@ void armci_msg_group_bcast_scope(int scope, void* data, int bytes, int root, ARM
 
 /* Reductions in place: + * min max absmin absmax, and for integers && || & | land lor band bor and or (bitwise). */
 void armci_msg_gop_scope(int scope, void* values, int count, const char* operation, int type);
-/* These five are among the default group. */
+/* These five are among the default group, unless the world has memory from ARMCI_Malloc and that group has none. */
 void armci_msg_igop(int* values, int count, const char* operation);
 void armci_msg_lgop(long* values, int count, const char* operation);
 void armci_msg_llgop(long long* values, int count, const char* operation);
