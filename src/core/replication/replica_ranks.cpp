@@ -2,6 +2,7 @@
 #include <utility>
 
 #include "core/replication/replica.h"
+#include "memory/ops/load_whole.h"
 #include "memory/ops/store_once.h"
 
 namespace ferry {
