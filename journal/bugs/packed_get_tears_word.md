@@ -7,10 +7,12 @@ A release build did not show it.
 
 **Cause.** The packer is given the live bytes. It read a group that does not pack, and a short last row, with `std::ranges::copy`. GCC 12 makes that a loop over bytes, unless it vectorises it.
 
-**Fix.** No copy out of exposed memory is left to the compiler. The packer uses `load_whole`, and its kernels load each vector once, as a volatile.
+**Fix.** No copy out of exposed memory is left to the compiler. The packer uses `load_units`, and its kernels load each vector once, as a volatile.
 `copy_bytes` calls the C library through a volatile pointer, since at `-Os` a `memcpy` becomes a string instruction over bytes. Replies that must wait, gets within a node and
-rows under a stalled write now go through those two. The undoing of a dead rank's write had the same loop over bytes, and uses `store_once`.
+rows under a stalled write now go through it. The undoing of a dead rank's write had the same loop over bytes, and uses `store_once`.
 
 **Test.** `packing.loads.O1`, `O2` and `Os` compile the packer at those levels, and store words after each of its instructions.
 
-**What is still trusted:** that the C library and the kernel keep words whole when both sides are aligned.
+Our first fix called `memmove` for a group. The test failed that too: for some KiB the C library uses a string instruction, which single steps take byte by byte.
+
+**What is still trusted,** outside the packer: that the C library and the kernel keep words whole when both sides are aligned.

@@ -90,7 +90,7 @@ class Packer {
       if (is_packed(frame_))
         kernels_.pack(codes_, rows_in(numbers.size()), frame_, to + used);
       else
-        load_whole(to + used, numbers.data(), numbers.size());
+        load_units(to + used, numbers.data(), numbers.size());
       descriptors[group] = descriptor_of(frame_);
       used += bytes;
     }
@@ -117,7 +117,7 @@ class Packer {
     const std::size_t rows = rows_in(numbers.size()), size = alignment_of(ferry_type(write_.type));
     const std::byte* whole_rows = numbers.data();
     if (numbers.size() % kRowBytes != 0) {
-      load_whole(codes_, numbers.data(), numbers.size());
+      load_units(codes_, numbers.data(), numbers.size());
       for (std::size_t at = numbers.size(); at < rows * kRowBytes; at += size) std::memcpy(codes_ + at, codes_, size);
       whole_rows = codes_;
     }
