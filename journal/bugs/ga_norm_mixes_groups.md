@@ -16,3 +16,5 @@ or nothing. It also syncs the world from within groups, which a copy of ComEx's 
 **Attack.** An independent test found that the fix spoilt the norm of the world's array under a default group. That is mended only while the group has no array itself.
 
 **Cost.** A broadcast waits for all members. A program that calls those six itself, under a default group, must name the world if it means that.
+
+Eight of Global Arrays' own C tests also passed with each half of the ranks as a default group.

@@ -16,3 +16,5 @@ rows under a stalled write now go through it. The undoing of a dead rank's write
 Our first fix called `memmove` for a group. The test failed that too: for some KiB the C library uses a string instruction, which single steps take byte by byte.
 
 **What is still trusted,** outside the packer: that the C library and the kernel keep words whole when both sides are aligned.
+
+**Cost.** None that a loaded machine shows. `packing_speed` staged 64 KiB in 6.8, 2.7 and 2.5 µs before, and in 6.2, 3.3 and 2.7 µs after, with the three instruction sets. Its unchanged columns varied as much.
