@@ -28,8 +28,11 @@ if(FERRY_TESTS)
   add_test(NAME check.arrivals COMMAND Python3::Interpreter -m check arrivals --build ${PROJECT_BINARY_DIR} --faults 0
                                        --first come_late restart_rank kill_newcomer restart_node replace_warned replace_cut
            WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
-  set_tests_properties(check.arrivals PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 600 PROCESSORS 2)
-  set_tests_properties(check.rules check.local check.machines check.arrivals PROPERTIES LABELS unsanitized)
+  add_test(NAME check.heirs COMMAND Python3::Interpreter -m check heirs --build ${PROJECT_BINARY_DIR} --per-job 0 --count 2
+                                    --jobs 1 --endings die_beside_silence
+           WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+  set_tests_properties(check.arrivals check.heirs PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 600 PROCESSORS 2)
+  set_tests_properties(check.rules check.local check.machines check.arrivals check.heirs PROPERTIES LABELS unsanitized)
 
   # The rig that the check's machines stand on.
   add_test(NAME rig COMMAND Python3::Interpreter -m unittest discover -v -s rig/tests -t .

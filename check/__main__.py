@@ -11,11 +11,13 @@ import tempfile
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor, as_completed
 from contextlib import suppress
+from itertools import cycle, islice
 from pathlib import Path
 
 from rig import delay, network
 
 from . import job
+from .arrivals import endings
 from .arrivals import faults as arrival_faults
 from .arrivals import job as arrival_job
 from .checker.history import SECOND, History, Settings
@@ -203,6 +205,11 @@ def arrivals_run(options) -> bool:
     return not run_jobs(options, options.build, plans, run=arrival_job.run)
 
 
+def heirs_run(options) -> bool:
+    plans = [{"faults": options.per_job, "ending": name} for name in islice(cycle(options.endings), options.count)]
+    return not run_jobs(options, options.build, plans, run=arrival_job.run)
+
+
 def uneven_run(options) -> bool:
     def plan(seed):
         script = [faults.UNEVEN[(seed + i) % len(faults.UNEVEN)].__name__ for i in range(4)]
@@ -274,17 +281,20 @@ def parse_arguments():
     arrivals.add_argument("--faults", type=int, default=120, help="at least this many in all")
     arrivals.add_argument("--per-job", type=int, default=12, help="faults in each job")
     arrivals.add_argument("--first", nargs="+", default=[], choices=arrival_faults.BY_NAME, help="begin with these")
+    heirs = command("heirs", heirs_run, "such jobs, which end with the death of all ranks")
+    heirs.add_argument("--per-job", type=int, default=2, help="faults in each job before then")
+    heirs.add_argument("--endings", nargs="+", default=[*endings.BY_NAME], choices=endings.BY_NAME, help="in turn")
     uneven = command("uneven", uneven_run, "faults while a slow or starved machine gives up memory, or takes it back")
     contractions = command("contractions", contractions_run, "jobs of Python ranks that call ferry.einsum")
     contractions.add_argument("--per-job", type=int, default=10, help="faults in each job")
-    for sub in (uneven, contractions):
+    for sub in (heirs, uneven, contractions):
         sub.set_defaults(mode="machines")
         sub.add_argument("--count", type=int, default=6, help="of jobs")
     known.set_defaults(mode="machines")
     known.add_argument("--only", type=int, nargs="+", metavar="SEED", help="run only these of its jobs")
     for sub in (long, short, storms, planted):
         sub.add_argument("--mode", choices=SHORT_RUNS, default="machines", help="local needs no root")
-    for sub in (long, short, known, storms, planted, arrivals, uneven, contractions):
+    for sub in (long, short, known, storms, planted, arrivals, heirs, uneven, contractions):
         sub.add_argument("--seed", type=int, default=1, help="of the first job; the others count on")
         sub.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 4), help="at a time")
         delay.add_options(sub)
@@ -292,7 +302,7 @@ def parse_arguments():
         # For judging records again after a change to the rules; off because they are large. There is no gain to
         # measure, and no journal entry.
         sub.add_argument("--keep", action="store_true", help="keep the records of clean jobs too")
-    for sub in (long, short, known, storms, arrivals, uneven, contractions):
+    for sub in (long, short, known, storms, arrivals, heirs, uneven, contractions):
         sub.add_argument("--build", type=Path, default=SOURCE / "build", help="the build to check")
     for sub, count in ((long, 240), (planted, 48)):
         sub.add_argument("--faults", type=int, default=count, help="at least this many in all")

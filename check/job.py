@@ -32,6 +32,7 @@ class Plan:
     large_machines: bool = False
     watched_pools: bool = False
     delay: Delay = Delay()
+    ending: str = ""  # How all ranks die at last, in a job with heirs.
     changes: dict = field(default_factory=dict)  # To the shape that the seed gives.
 
 

@@ -49,3 +49,14 @@ Two more holes showed on paper, and then in tests:
 
 Shards remember that a task has rounded a sum until the pool's segment is freed, and an heir now asks them for that too. Before then, the
 pool's end writes the warning into the record. Nothing says whether that call has returned, so heirs are warned until the next record.
+
+## In the history check
+
+The main client has no entry point, so it can have no heirs. That of `arrivals` now reads every cell, letter and output when it finds itself one, and
+`scripts/check heirs` ends its jobs by killing all ranks: at any time, with a machine, or beside a frozen one. The cells and letters go to the rules that judge every other get.
+
+Its usual terms of 8 bytes are never held, and integers soon go to partial sums. So these jobs add rows of doubles, with small bounce buffers, and two pools in three have no other load.
+With b208ffd2, three of six jobs beside a frozen machine showed flags without their sums, and two of them missing sums too. `check.heirs` runs those two.
+No rule has exact sums, so the check would still miss a lost warning.
+
+The ranks kill themselves on seeing a file. Killed from outside, one by one, the first would be replaced before the last had gone.

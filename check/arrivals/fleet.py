@@ -50,9 +50,10 @@ class Shape:
 class Fleet(Job):
     """Job's methods take places on the network. Those that are added here take the machines' numbers in the job."""
 
-    def __init__(self, seed: int, build: Path, records: Path, delay: Delay = Delay()) -> None:
+    def __init__(self, seed: int, build: Path, records: Path, delay: Delay = Delay(), has_heirs: bool = False) -> None:
         self.shape = shape = Shape.drawn(seed)
-        program = ["ferry-check-arrivals", str(records), "--seed", str(seed)]
+        program = ["ferry-check-arrivals", str(records), "--seed", str(seed)] + ["--heirs"] * has_heirs
+        shape.settings |= {"FERRY_STAGING": "1MiB"} if has_heirs else {}  # So that late sums are soon held.
         setup = Setup(build / "bin", program, [Link(2000, 4 << 20)] * (shape.machines + 1), shape.first_machines)
         setup.etcd, setup.new_addresses, setup.settings = shape.etcd, shape.new_addresses, shape.settings
         setup.one_kernel, setup.delay = True, delay

@@ -6,7 +6,7 @@ from contextlib import suppress
 from ..checker.history import History, Settings
 from ..job import Plan, Verdict, conclude, verdict_of
 from ..nemesis.nemesis import Stuck
-from . import faults, rules
+from . import endings, faults, rules
 from .fleet import Fleet
 
 
@@ -28,7 +28,11 @@ def _inject(fleet: Fleet, plan: Plan) -> None:
             fleet.log(fault=count, kind=fault.__name__, effect="restart")
             _recover(fleet)
             fleet.log(healed=count)
-    (plan.directory / "stop").touch()
+    if plan.ending:
+        fleet.log(fault=count + 1, kind=plan.ending, effect="kill_ranks")
+        endings.BY_NAME[plan.ending](fleet)
+    else:
+        (plan.directory / "stop").touch()
     machines = [fleet.machine(number) for number in fleet.present]
     fleet.expect("the launchers to exit", lambda: None not in [machine.status() for machine in machines])
     fleet.log(note="exits", codes=[machine.status() for machine in machines])
@@ -36,7 +40,7 @@ def _inject(fleet: Fleet, plan: Plan) -> None:
 
 def run(plan: Plan) -> Verdict:
     plan.directory.mkdir(parents=True)
-    with Fleet(plan.seed, plan.build, plan.directory, plan.delay) as fleet:
+    with Fleet(plan.seed, plan.build, plan.directory, plan.delay, bool(plan.ending)) as fleet:
         fleet.start()
         with suppress(Stuck):  # It is in the list of faults, where a rule finds it.
             _inject(fleet, plan)

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 from ..checker.history import DONE, NEVER, TIMED_OUT, Call, History, Violation, group
-from . import cells, groups, mail, roster
+from . import cells, groups, heirs, mail, roster
 from .lives import doomed_since, rank_of
 
 
@@ -15,7 +15,8 @@ def check_statuses(history: History) -> Iterator[Violation]:
         is_expelled = call.status == "EXPELLED" and doomed.get(call.rank, NEVER) < call.end
         allowed = {"STATE"} if call.op == "trespass" else DONE | TIMED_OUT
         allowed = allowed | {"DEAD_RANK"} if call.op == "receive" else allowed  # `dead-sender` judges that.
-        if call.status and call.status not in allowed and not is_expelled:
+        is_gone = call.op == "inherit" and call.status not in allowed and heirs.may_be_refused(history, call)
+        if call.status and call.status not in allowed and not is_expelled and not is_gone:
             yield Violation("status", "nothing allows this status", (call,))
 
 
@@ -56,13 +57,13 @@ def check_progress(history: History) -> Iterator[Violation]:
     for note in history.notes["stuck"]:
         yield Violation("progress", f"waited in vain for {note['for']}")
     for note in history.notes["exits"]:
-        if any(note["codes"]):
+        if any(code != bool(history.notes["all_died"]) for code in note["codes"]):
             yield Violation("exit", f"the launchers exited with {note['codes']}")
 
 
 RULES = [check_statuses, check_mutexes, check_pools, check_progress, cells.check, roster.check_agreement]
 RULES += [roster.check_counting, roster.check_deaths, roster.check_news, roster.check_entries]
-RULES += [mail.check_signals, mail.check_dead_senders, groups.check]
+RULES += [mail.check_signals, mail.check_dead_senders, groups.check, heirs.check]
 
 
 def judge(history: History) -> list[Violation]:
@@ -85,5 +86,7 @@ def coverage(history: History) -> Counter[str]:
         "waits for dead senders": sum(call.status == "DEAD_RANK" for call in history.of("receive")),
         "deaths in groups": len({call.step for call in history.of("meet") if call.status == "RANKS_FAILED"}),
         "early writes": len(history.of("trespass")),
+        "heirs": len(history.notes["heir"]),
+        "outputs that heirs read": sum(call.status in DONE for call in history.of("inherit")),
     }
     return Counter(counts)

@@ -62,6 +62,43 @@ class Arrivals(unittest.TestCase):
         self.read(NEW, 12.5, 1, 0)
         self.breaks("late-write")
 
+    def inherit(self, counts, shared, flagged=(), status="OK"):
+        """Task 0 is confirmed and task 1 is under way. Rank 0 has the words 0, 2, 5 and 7 of the two."""
+        self.claim(OLD, 2, 0)
+        self.call(OLD, "next", 3, step=1, task=1, in_hand=1, confirms=[0])
+        read = {"counts": [*counts.items()], "shared": shared, "flagged": [*flagged]}
+        self.call(NEW, "inherit", 13, status, step=1, target=0, holders=[0, 1], **read)
+
+    def test_an_heir_may_lack_only_what_was_not_confirmed(self):
+        self.inherit({0: 1, 2: 1, 5: 1}, 2, flagged=[5])
+        self.breaks()
+
+    def test_an_heir_has_the_terms_of_a_finished_task(self):
+        self.inherit({0: 1, 5: 1}, 2)
+        self.breaks("flushed")
+
+    def test_an_heir_has_no_term_twice(self):
+        self.inherit({0: 1, 2: 2}, 2)
+        self.breaks("exactly-once")
+
+    def test_an_heir_sees_no_flag_before_its_term(self):
+        self.inherit({0: 1, 2: 1}, 2, flagged=[5])
+        self.breaks("order")
+
+    def test_an_heir_sees_no_sum_before_an_earlier_one(self):
+        self.inherit({0: 1, 2: 1}, 3)
+        self.breaks("order")
+
+    def test_an_heir_is_refused_an_output_only_once_its_pool_ends(self):
+        self.inherit({}, 0, status="STATE")
+        self.breaks("status")
+        self.collective(4, "end", [0, OLD])
+        self.breaks()
+
+    def test_heirs_must_come_and_the_job_must_fail(self):
+        self.faults += [{"note": "all_died", "t": 11 * SECOND}, {"note": "exits", "codes": [1, 0], "t": 20 * SECOND}]
+        self.breaks("progress", "exit")
+
     def test_a_put_may_not_land_after_the_report(self):
         self.write(OLD, 9, 1)
         self.read(0, 13, 0)

@@ -54,6 +54,7 @@ class Mail {
   Mail(ferry_segment segment, Life life);
 
   void exchange(const std::stop_token& stop, unsigned seed);  // For one thread at a time.
+  void read_all() const;
 
  private:
   ferry_address box_of(int sender, std::size_t field) const;
@@ -71,9 +72,14 @@ struct PoolPlan {
   std::int64_t count = 0;
   int threads = 0, depth = 0;
   std::filesystem::path brake;  // While this file exists, tasks are slow.
+  // If the job is to end in heirs, terms are wide enough to be held back, and some are fenced or followed by a flag.
+  bool is_for_heirs = false;
+  ferry_type type = FERRY_INT64;
+  ferry_segment flags{};
   std::size_t bytes() const;
 };
 void run_tasks(ferry_tasks pool, ferry_segment sums, const PoolPlan& plan);
 void read_sums(ferry_segment sums, const PoolPlan& plan);
+void inherit_sums(ferry_segment sums, const PoolPlan& plan);
 
 }  // namespace check::arrivals

@@ -52,6 +52,10 @@ std::int64_t Mail::receive(int sender, std::int64_t above) const {
   return seen;
 }
 
+void Mail::read_all() const {
+  for (int sender = 0; sender < ferry_size(); ++sender) receive(sender, -1);
+}
+
 void Mail::exchange(const std::stop_token& stop, unsigned seed) {
   for (std::mt19937 dice(seed); !stop.stop_requested(); std::this_thread::sleep_for(std::chrono::milliseconds(5))) {
     send();

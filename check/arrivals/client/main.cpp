@@ -23,7 +23,8 @@ constexpr ferry_alloc_options kRelaxed{.size = sizeof(ferry_alloc_options), .sum
 
 class Process {
  public:
-  Process(path records, unsigned seed) : records_(std::move(records)), seed_(seed) {
+  Process(path records, unsigned seed, bool ends_in_heirs)
+      : records_(std::move(records)), seed_(seed), ends_in_heirs_(ends_in_heirs) {
     while (exists(file_of(life_.id(), ".jsonl"))) ++life_.number;
     open_record(file_of(life_.id(), ".jsonl"), CLOCK_MONOTONIC);
     require(life_.number < kMostLives);
@@ -37,6 +38,7 @@ class Process {
     die_if_fated("catch_up");
     Cells cells(segments_[kCells], life_);
     Mail mail(segments_[kMail], life_);
+    if (ferry_rank_dead(life_.rank) != 0) return inherit(cells, mail);
     if (fate_ == "trespass") cells.trespass();
     die_if_fated("trespass");
     if (life_.number % 2 == 1) cells.read_all();
@@ -102,6 +104,15 @@ class Process {
     });
   }
 
+  void inherit(const Cells& cells, const Mail& mail) const {
+    note("heir", {{"step", step_}});
+    cells.read_all();
+    mail.read_all();
+    std::mt19937 dice = dice_of_step();
+    inherit_sums(segments_[kSums], draw_plan(dice));
+    note("end", {{"how", "finished"}});
+  }
+
   std::array<std::jthread, 4> start_load(Cells& cells, Mail& mail) const {
     const unsigned seed = seed_ + 1'000'003U * step_ + 4U * life_.id();
     return {std::jthread([&cells, seed](const std::stop_token& stop) { cells.write(stop, seed); }),
@@ -125,14 +136,25 @@ class Process {
     }
   }
 
+  std::mt19937 dice_of_step() const { return std::mt19937(seed_ * 7919 + step_); }  // The same on all ranks.
+
+  // Serial doubles never go to partial sums, and so meet whatever befalls their targets.
+  PoolPlan draw_plan(std::mt19937& dice) const {
+    const int threads = 1 + static_cast<int>(dice() % 3);
+    return {.step = step_,
+            .count = ends_in_heirs_ ? 1000 * threads : 600,
+            .threads = threads,
+            .depth = std::array{0, 0, 2, 16}[dice() % 4],
+            .brake = records_ / "brake",
+            .is_for_heirs = ends_in_heirs_,
+            .type = ends_in_heirs_ ? FERRY_DOUBLE : FERRY_INT64,
+            .flags = segments_[kBulk]};
+  }
+
   // Returns false after the last.
   bool run_step(Cells& cells, Mail& mail) {
-    std::mt19937 dice(seed_ * 7919 + step_);  // The same on all ranks.
-    const PoolPlan plan{.step = step_,
-                        .count = 600,
-                        .threads = 1 + static_cast<int>(dice() % 3),
-                        .depth = std::array{0, 0, 2, 16}[dice() % 4],
-                        .brake = records_ / "brake"};
+    std::mt19937 dice = dice_of_step();
+    const PoolPlan plan = draw_plan(dice);
     const ferry_alloc_options* const options = step_ % 2 == 0 ? nullptr : &kRelaxed;
     if (!ferry_is_newcomer())
       collective("alloc", [&] { return ferry_alloc(plan.bytes(), options, &segments_[kSums]); });
@@ -163,10 +185,10 @@ class Process {
     collective("begin", [&] { return ferry_tasks_begin(plan.count, &segments_[kSums], 1, &pool); });
     if (plan.depth > 0) recorded("run_ahead", Json::object(), [&] { return ferry_tasks_run_ahead(pool, plan.depth); });
     std::array<std::jthread, 4> load;  // Its timeouts would fail a watched pool.
-    if (!is_watched) {
-      recorded("unwatch", Json::object(), [&] { return ferry_tasks_unwatch(pool); });
-      load = start_load(cells, mail);
-    }
+    const bool is_quiet = ends_in_heirs_ && (step_ + seed_) % 3 != 0;
+    if (is_quiet && life_.rank == 0) std::ofstream(records_ / "quiet-pool") << step_;
+    if (!is_watched) recorded("unwatch", Json::object(), [&] { return ferry_tasks_unwatch(pool); });
+    if (!is_watched && !is_quiet) load = start_load(cells, mail);
     std::vector<std::jthread> workers(plan.threads);
     for (std::jthread& worker : workers) worker = std::jthread([&] { run_tasks(pool, segments_[kSums], plan); });
     workers.clear();
@@ -182,11 +204,21 @@ class Process {
 
   path records_;
   unsigned seed_;
+  bool ends_in_heirs_;
   Life life_{.rank = ferry_rank()};
   std::string fate_;  // The stage of its way in after which a newcomer is to die.
   std::array<ferry_segment, kSums + 1> segments_{};
   int step_ = 0;
 };
+
+// A process that starts too late to die with the others must not be admitted meanwhile.
+void share_fate_of_all(const path& records) {
+  const auto await = [](const path& file) {
+    while (!exists(file)) std::this_thread::sleep_for(2ms);
+  };
+  if (exists(records / "doom")) return await(records / "inherit");
+  std::thread([=] { await(records / "doom"), std::raise(SIGKILL); }).detach();
+}
 
 }  // namespace
 }  // namespace check::arrivals
@@ -197,9 +229,14 @@ int main(int argc, char** argv) try {
   CLI::App app("Runs steps that newcomers can join, and records them for `scripts/check arrivals`.");
   app.add_option("records", records, "Directory for the records; a file named stop in it ends the run")->required();
   app.add_option("--seed", seed);
+  bool ends_in_heirs = false;
+  // It is off so that the other jobs keep their load. journal/heirs-and-pools.md has what it catches.
+  app.add_flag("--heirs", ends_in_heirs,
+               "Die once there is a file named doom, and start again only at one named inherit");
   CLI11_PARSE(app, argc, argv);
+  if (ends_in_heirs) check::arrivals::share_fate_of_all(records);
   if (ferry_init() != FERRY_OK) throw std::runtime_error(ferry_last_error());
-  check::arrivals::Process(records, seed).run();
+  check::arrivals::Process(records, seed, ends_in_heirs).run();
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s\n", error.what());
   return 1;
