@@ -51,7 +51,7 @@ It was dropped, since by the code it loses the order in a crash. Each shard has 
 
 - **A newcomer's first write and its predecessor's last.** Each shard shuts the old process out by itself. So one that has been served in a general shard
   could be followed by a late write in the shard for sums. That needs other holders, who like the reader have heard neither of the node's failure nor of
-  its return. We could not set that scene.
+  its return. We could not set that scene. It was [mended later](bugs/late_sum_follows_newcomer.md).
 - **A rank comes back though its shard for sums is lost.** Unlike [a lost general one](bugs/rank_with_lost_memory_comes_back.md), that spoils nothing
   new: later segments go into the general shards, and it hosts no pool. The view cannot tell whether the shard held anything.
 - **Memory.** With `FERRY_MEMORY=64MiB` and 8 ranks a node, the largest exact segment is the same as in the release. A pool with outputs of both kinds takes a page more for each rank.

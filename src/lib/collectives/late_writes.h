@@ -30,4 +30,16 @@ inline void shut_out_late_writes(const Attachment& attachment, Rma& rma) {
     }
 }
 
+// Afterwards no late write lands in one mirrored shard of a rank once the other has answered this node. Both are in one
+// lane of a node that serves both. So the general one, whose repair may take long, is asked only if they are apart.
+inline void shut_out_late_writes_beside_sums(const Attachment& attachment, Rma& rma) {
+  for (std::uint32_t i = 0; i < attachment.ranks(); ++i) {
+    const Rank owner{(raw(attachment.rank()) + i) % attachment.ranks()};
+    const ShardId sums = shard_of(owner, ShardKind::sums), general = shard_of(owner);
+    if (!attachment.memory().has(sums)) continue;
+    ask_for_tally(sums, {}, rma);
+    if (attachment.holders_of(sums)[0] != attachment.holders_of(general)[0]) ask_for_tally(general, {}, rma);
+  }
+}
+
 }  // namespace ferry

@@ -5,6 +5,7 @@
 
 #include "base/data/checksum.h"
 #include "lib/collectives/host.h"
+#include "lib/collectives/late_writes.h"
 #include "lib/entry/group_records.h"
 #include "lib/saves/compared_state.h"
 
@@ -279,6 +280,8 @@ Status Entrance::take_over_record() try {
   history_.era = history_.entered = pool_has_door_ ? record.entered + signpost.eras : record.entered - 1;
   history_.told_before = std::min(record.told_before, history_.entered);
   attachment_.expect_newcomers();
+  // A rank that fails alone has its writes delivered first.
+  if (attachment_.node_failed_at(attachment_.rank()) != 0) shut_out_late_writes_beside_sums(attachment_, rma_);
   return FERRY_OK;
 } catch (const std::bad_alloc&) {
   return turn_away(explain(FERRY_ERR_NO_MEMORY, "no heap is left"));
