@@ -40,7 +40,7 @@ def check(history: History) -> Iterator[Violation]:
     for step in {read.step for read in reads}:
         claimed = {call.task for call in calls if call.step == step and call.op == "next" and call.task >= 0}
         confirmed = {task for call in calls if call.step == step for task in call.confirms or ()}
-        first: dict[int, Call] = {}
+        first: dict[object, Call] = {}
         for read in (read for read in reads if read.step == step):
             yield from _check_read(read, claimed, confirmed)
             other = first.setdefault(read.target, read)
