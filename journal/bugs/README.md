@@ -324,6 +324,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [An heir got a rounded sum without `FERRY_ERR_INEXACT`](heir_gets_rounded_sum.md)
 - [An heir missed fenced sums of a segment that the entry point had not named](heir_misses_sums_of_unnamed_segment.md)
 - [Heirs lacked fenced sums, saw writes out of order, and got a rounded sum without a warning](heir_misses_what_a_pool_held_back.md)
+- [A dead process's sum appeared after its newcomer had caught up](late_sum_follows_newcomer.md)
 - [A machine that held back from etcd took its own hold for an absence](hold_renews_itself.md)
 - [A test's two holders outlived their loss of power](holders_outlive_their_loss_of_power.md)
 - [A hot block flooded its link](hot_block_floods_its_link.md)
