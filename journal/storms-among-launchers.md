@@ -84,3 +84,15 @@ The first story for a verdict that comes too soon did not catch its planted bug.
 
 `model/canvass.pml` has the proof and the rule for those who are ahead: 1,301,064 states, and each of eight safeguards is missed if it is left out. It has no deputies, which only the simulator runs.
 There 60,000 seeds passed with 2 to 12 machines, and 12,000 with 9 to 40, three quarters of them with proofs. Two more planted bugs, `proof_lifts_any_doubt` and `verdict_before_catching_up`, are each caught by a story.
+
+## A second pair of eyes
+
+Somebody else ran a dozen jobs of 12 to 40 machines through pauses, restores with sleepers, dead deputies, rejoins and flapping, on four kinds of store. None of 300,000 gets was old, and no log forked.
+All three finds were in the client of etcd, and new: [a slowing member](bugs/slowing_member_of_etcd_expels_healthy_machines.md), [a kept token](bugs/restored_etcd_behind_proxy_keeps_old_token.md) and
+[a patient login](bugs/login_waits_a_minute_for_hung_member.md). Each had made the client wait longer without asking whether another way was quicker.
+
+With resets every 0.3 s and one machine silent, no fence finished, where `b208ffd2` finished some. Each answer gave the silent half a lease, and the proof was sought only once a second. Now an answer gives no more than the
+inquiry began with, and a new absence is proved at once. `AStoreThatKeepsHangingUp` has the first part; the real scene was not run again. With resets every 0.7 s, no proof and one silent machine, 40 launchers
+still made 48,000 connections, against 30,000 before: a store that never stops breaking uses up the deputies' tries.
+
+By reading: if no deputy can be reached at all, the tries take 10 s at 64 machines and 46 s at 256. With a long lease, a real restore can fit into the half lease that the proof takes for too short, and only three are then asked.

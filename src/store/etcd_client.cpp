@@ -144,6 +144,7 @@ struct EtcdClient::Transfer {
   }
 
   CURLM* multi;
+  const Instant began = Clock::now();
   CURL* easy = curl_easy_init();
   curl_slist* headers = nullptr;
   std::string unsent, received;
@@ -332,12 +333,11 @@ void EtcdClient::log_in() {
 
 Json EtcdClient::exchange(const std::string& path, const Json& request, std::optional<Duration> patience) {
   const std::size_t doublings = std::min<std::size_t>(failures_in_a_row_ / known_members(), 3);
-  const Instant began = Clock::now();
   const Duration limit = std::max(usual_limit(), kFirstLimit * (1 << doublings));
   const bool is_login = path == kAuthenticate;
   const auto transfer = start(member_, path, request, is_login ? std::max(limit, limit_of_login_) : limit);
   if (!patience && usual_limit() > kFirstLimit) patience = kFirstLimit;  // It may be the only member that is slow.
-  is_login ? finish_login(*transfer, limit) : finish(*transfer, patience);
+  is_login ? finish_login(*transfer, limit) : finish(*transfer, limit, patience);
   if (is_login)
     limit_of_login_ = transfer->result == CURLE_OPERATION_TIMEDOUT ? std::min(2 * limit_of_login_, kLongestLimitOfLogin)
                                                                    : kFirstLimitOfLogin;
@@ -373,7 +373,7 @@ Json EtcdClient::exchange(const std::string& path, const Json& request, std::opt
     local_address_ = ip;
   if (long made = 0; curl_easy_getinfo(transfer->easy, CURLINFO_NUM_CONNECTS, &made) != CURLE_OK || made > 0)
     connected_at_ = Clock::now();
-  if (follows_pace_) pace_ = std::max<Duration>(Clock::now() - began, pace_ * 3 / 4);
+  if (follows_pace_) pace_ = std::max<Duration>(Clock::now() - transfer->began, pace_ * 3 / 4);
   return reply;
 }
 
@@ -399,8 +399,8 @@ void EtcdClient::finish_login(const Transfer& transfer, Duration limit) {
 }
 
 // A request that is only late has its scouts one by one, since all clients' are late when etcd is overloaded. For
-// that reason too, a member that has taken a scout's call gets no other meanwhile.
-void EtcdClient::finish(const Transfer& transfer, std::optional<Duration> patience) {
+// that reason too, a member that has taken a scout's call gets no other for a while.
+void EtcdClient::finish(const Transfer& transfer, Duration limit, std::optional<Duration> patience) {
   const bool asks_all = uses_scouts_ && failures_in_a_row_ > 0 && !has_found_member_;
   Instant scout_at = kNever;
   if (asks_all || (patience && (known_members() > 1 || follows_pace_)))
@@ -424,10 +424,12 @@ void EtcdClient::finish(const Transfer& transfer, std::optional<Duration> patien
           asks_all ? scouted % known_members()
                    : (member_ + 1 + scouted % std::max<std::size_t>(known_members() - 1, 1)) % known_members();
       const auto has_reached_it = [member](const auto& scout) {
-        return scout.first == member && scout.second->is_connected();
+        return scout.first == member && scout.second->is_connected() &&
+               Clock::now() < scout.second->began + kFirstLimit;
       };
       if (std::ranges::none_of(scouts, has_reached_it))
-        scouts.emplace_back(member, start_scout(member, kFirstLimit, asks_all ? WithToken::no : WithToken::yes));
+        scouts.emplace_back(member, asks_all ? start_scout(member, limit, WithToken::no)
+                                             : start_scout(member, kFirstLimit, WithToken::yes));
     }
   }
 }

@@ -132,7 +132,7 @@ class EtcdClient {
   std::unique_ptr<Transfer> start_scout(std::size_t member, Duration limit, WithToken with_token);
   void finish_login(const Transfer& transfer, Duration limit);
   void set_aside(std::unique_ptr<Transfer> transfer, std::function<void(std::string_view)> on_reply);
-  void finish(const Transfer& transfer, std::optional<Duration> patience);
+  void finish(const Transfer& transfer, Duration limit, std::optional<Duration> patience);
   [[noreturn]] void fail(EtcdError::Kind kind, const std::string& why);
   std::size_t known_members() const { return access_.urls.size() - access_.spares; }
   void log_in();

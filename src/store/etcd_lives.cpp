@@ -7,7 +7,7 @@ namespace {
 
 using Json = EtcdClient::Json;
 
-constexpr Duration kAskEvery = 30s, kRetryAfter = 1s, kLongestRetry = 8s;
+constexpr Duration kAskEvery = 30s, kLeastRest = 100ms, kRetryAfter = 1s, kLongestRetry = 8s;
 
 // The rest of the line that begins so, if there is one.
 std::string rest_of_line(std::string_view metrics, std::string_view beginning) {
@@ -96,7 +96,7 @@ void EtcdLives::end_asking(Life& life, bool has_answered) {
   life.is_being_asked = false;
   life.has_answered = has_answered;
   life.tried_at = life.asked_at;
-  life.retry_after = has_failed ? std::clamp(2 * life.retry_after, kRetryAfter, kLongestRetry) : kRetryAfter;
+  life.retry_after = has_failed ? std::clamp(2 * life.retry_after, kRetryAfter, kLongestRetry) : kLeastRest;
 }
 
 bool EtcdLives::have_all_been_tried(Instant since) const {

@@ -96,6 +96,17 @@ TEST_P(AnOutage, WithALossCostsAFewNotesForEachPairOnSlowLinks) {
 
 constexpr std::uint32_t kMachines = 24;
 
+TEST(AStoreThatKeepsHangingUp, IsUsedInBetweenThoughOneOfTheFewIsDead) {
+  Launchers job(1, kMachines);
+  job[kMachines / 2].crash(false);
+  for (int turn = 0; turn < 12; ++turn) {
+    job[0].canvass.on_break(Duration{});
+    job[0].canvass.on_proof();
+    job.run_for(kLease / 2);
+    EXPECT_TRUE(turn < 4 || job[0].canvass.may_act()) << turn;
+  }
+}
+
 TEST(ALauncherThatLags, IsNotHeldUpByTheDoubtsOfThoseWhoHaveReadMore) {
   Launchers job(1, kMachines);
   job[0].lacks_store_until = kForever;

@@ -44,10 +44,8 @@ sleep 2
   broken "there is no backup"
 sleep 1
 start_etcd restored
-SECONDS=0
 sleep 20
 signal_machine KILL 2
 order 0 get
-says 90 0 'the get gave FERRY_OK and 1' || fail "etcd has answered for $SECONDS s, and there is no failover"
+says 90 0 'the get gave FERRY_OK and 1' || fail "etcd answers, and there is no failover"
 ends_well 0 1 || fail "the job does not end"
-echo "the job has ended $SECONDS s after the restore"

@@ -131,7 +131,12 @@ std::vector<std::uint32_t> Canvass::asked_in_person(const std::vector<std::uint3
 Canvass::Inquiry Canvass::begin(Duration time, const Note& request) const {
   const bool listens = length() > 0 && !planted(Bug::trust_without_listening);
   const Duration listening = listens ? std::min(terms_.lease / 4, kLongestListening) : Duration{};
-  return {round_ + 1, time, time - listening, std::min(time, terms_.lease) - terms_.lease / 4, request};
+  return {round_ + 1,
+          time,
+          time - listening,
+          std::min(time, terms_.lease) - terms_.lease / 4,
+          std::min(time, terms_.lease / 2),
+          request};
 }
 
 void Canvass::on_note(const Note& note) {
@@ -176,7 +181,7 @@ void Canvass::on_note(const Note& note) {
 // In a large job the answers may be queued behind each other, and behind the requests.
 void Canvass::allow_for_queue(const Peer& heard) {
   const auto extend = [&](Inquiry& inquiry) {
-    if (heard.answered < inquiry.round) inquiry.left = std::max(inquiry.left, terms_.lease / 2);
+    if (heard.answered < inquiry.round) inquiry.left = std::max(inquiry.left, inquiry.left_after_word);
   };
   if (peers_.size() <= kSmallJob) return;
   if (heard.answered < heard.asked) pace_.on_progress();

@@ -122,6 +122,7 @@ class Canvass {
     Duration left;
     Duration left_after_listening;
     Duration left_for_the_silent = {};  // When only so much is left, those who were silent before have had their time.
+    Duration left_after_word = {};      // At least, in a large job.
     Note request{};                     // If it is for another.
     Claims ahead{};                     // Then also what the answers have named.
   };
