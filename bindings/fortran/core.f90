@@ -190,6 +190,7 @@ contains
     type(ferry_segment), intent(in) :: outputs(:)
     type(ferry_tasks), intent(out) :: pool
     integer, intent(out), optional :: stat
+    call insist_without(stat)
     call report_of_pool(c_tasks_begin(count, outputs, size(outputs), pool), 0, stat)
   end subroutine
 

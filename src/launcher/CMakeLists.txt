@@ -1,6 +1,6 @@
 add_library(ferry_launcher STATIC
   etcd_member.cpp farewells.cpp janitor.cpp job_store.cpp leaving.cpp limits.cpp membership.cpp neighbours.cpp
-  node.cpp outcome.cpp own_store.cpp predecessor.cpp process.cpp canvass_link.cpp roll_call.cpp scratch.cpp signals.cpp
+  last_words.cpp node.cpp outcome.cpp own_store.cpp predecessor.cpp process.cpp canvass_link.cpp roll_call.cpp scratch.cpp signals.cpp
   member_watch.cpp starting.cpp supervisor.cpp tethers.cpp)
 target_sources(ferry_launcher PRIVATE badge.cpp beacon.cpp arrival.cpp code_files.cpp dismissals.cpp
   fingerprint.cpp lookout.cpp newcomers.cpp usher.cpp)

@@ -49,6 +49,7 @@ class Node {
   // elsewhere.
   bool tend(bool kills_leftovers);
   // Once the agent has exited. There is none if it never came as far as making the node's memory.
+  const std::optional<LivenessLock>& liveness_lock() const { return liveness_lock_; }
   std::optional<LivenessLock> take_liveness_lock() { return std::exchange(liveness_lock_, std::nullopt); }
 
   std::optional<Instant> lost_at;  // When the agent died or the node was expelled.

@@ -7,6 +7,7 @@
 
 #include "base/sys/wait_for_memory.h"
 #include "inspect/words.h"
+#include "launcher/last_words.h"
 
 namespace ferry {
 namespace {
@@ -165,9 +166,15 @@ void Supervisor::on_agent_exit(Node& node, Exit exit) {
   if (!node.lost_at) node.lost_at = Clock::now();
   outcome_.on_agent_death(node.incarnation(), Clock::now());
   if (expelled) outcome_.on_expulsion(node.incarnation());
+  pass_on_last_words(node.id(), lock);
   store_.append(node.event(EventKind::agent_exited));
   if (lock) remains_.push_back({node.event(EventKind::node_gone), std::move(*lock)});
   if (plan_.restart_agents) restarts_[node.id()] = Clock::now() + kRestartDelay;
+}
+
+void Supervisor::pass_on_last_words(NodeId node, const std::optional<LivenessLock>& lock) {
+  if (!lock) return;
+  for (const Event& word : take_last_words(*lock, view_.layout().ranks_on(node))) store_.append(word);
 }
 
 void Supervisor::read_log() {
@@ -250,6 +257,7 @@ void Supervisor::on_expel(const Event& event) {
   bool is_news = tells_news();
   for (Node& node : nodes_) {
     if (node.incarnation() != event.subject_incarnation) continue;
+    pass_on_last_words(node.id(), node.liveness_lock());
     is_news &= !node.lost_at;
     if (!node.lost_at) node.lost_at = Clock::now();
   }

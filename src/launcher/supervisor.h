@@ -66,6 +66,7 @@ class Supervisor {
   bool adopt_program(Node& node, Rank rank, pid_t wrapper);
   void on_rank_exit(const Node& node, Rank rank, Exit exit);
   void on_agent_exit(Node& node, Exit exit);
+  void pass_on_last_words(NodeId node, const std::optional<LivenessLock>& lock);
   void read_log();
   void on_event(const Event& event);
   void on_expel(const Event& event);

@@ -147,6 +147,29 @@ TEST(AMarkedRankThatCannotReachItsPool, IsForgivenByTheEventLogTooIfItIsUnwatche
   });
 }
 
+// With only FERRY_TIMEOUT set, the error comes though nobody hears. Its agent, or else its launcher, passes the note on.
+TEST(AMarkedRankThatNobodyHears, FailsItsPoolByItsLastWord) {
+  for (const auto crash : {&Job::crash_rank, &Job::crash_agent, &Job::crash_node})
+    for (const bool has_failed : {true, false}) {
+      Job job({4, 1, {"FERRY_LEASE=1s", "FERRY_EXPEL=1h", "FERRY_TIMEOUT=1min"}});
+      const ferry_address sum = {job.allocate(8), 0, 0};
+      begin(job, sum.segment);
+      job.on(2, [] { EXPECT_TRUE(next()); });
+      job.pause_agent(2);
+      job.on(2, [=] { EXPECT_STATUS(has_failed ? ferry_flush(4) : FERRY_ERR_ARGUMENT, FERRY_ERR_ARGUMENT); });
+      (job.*crash)(2);
+      if (crash == &Job::crash_rank) job.resume(2);
+      if (has_failed)
+        expect_failure(job, FERRY_ERR_TASK, FERRY_ERR_ARGUMENT);
+      else
+        job.on_all([=] {
+          while (ask() == FERRY_OK && task >= 0) EXPECT_OK(add(sum, 5));
+          EXPECT_STATUS(end(), FERRY_ERR_RANKS_FAILED);
+          EXPECT_EQ(get(sum), 5u);
+        });
+    }
+}
+
 // It never claims a task, but is handed one that another rank has given back.
 TEST(ARankThatHasStopped, CannotBeUnwatchedInATaskEither) {
   Job job({2, 1});

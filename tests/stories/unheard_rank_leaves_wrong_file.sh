@@ -1,6 +1,7 @@
 #!/bin/bash
 # A rank's agent is stopped. Its task would pass over a get that times out, keep the wrong value in a file that other nodes' tasks
-# read, and lose its node. Neither the pool nor the event log can be told, so the rank ends first.
+# read, and lose its node. Neither the pool nor the event log can be told, so the rank's launcher reads its last word, and the
+# pool fails. With FERRY_GIVE_UP the error is held, and the rank ends once its launcher says that its node has been expelled.
 # With CONTROL=1 the agent runs until the node is killed.
 # shellcheck source=tests/support/scene.sh
 source "$(dirname "$0")/../support/scene.sh"
@@ -55,5 +56,11 @@ for patience in "" FERRY_GIVE_UP=5s; do
   env FERRY_TIMEOUT=5s $patience timeout -s INT -k 5 140 ferry run --nodes 3 --survive -- ./test &>log </dev/null
   grep -q '^the end gave' log || broken "the job failed"
   ! grep -q '^the sum is 0' log || fail "the pool vouches for a wrong sum"
-  ((CONTROL)) || grep -q 'rank 2 ends: .*its pool cannot be told' log || fail "the rank has not said why it ends"
+  if ((CONTROL)); then
+    grep -q '^the sum is 5' log || fail "the crash of a node has failed a sound pool"
+  elif [[ $patience ]]; then
+    grep -q 'rank 2 ends: .*its pool cannot be told' log || fail "the rank has not said why it ends"
+  else
+    [[ $(grep -c '^the end gave FERRY_ERR_TASK' log) == 2 ]] || fail "the rank has not been given its error in time"
+  fi
 done

@@ -2,9 +2,8 @@
 # Scenes in which the watched ranks of both nodes get while nobody can be told that this has failed. The program is unheard_get.c.
 source "$(dirname "${BASH_SOURCE[0]}")/scene.sh"
 
-# By default a task keeps trying, so the gets are made without one.
-unset FERRY_TIMEOUT
-export FERRY_EXPEL=10min
+# Under some settings a task keeps trying, so the gets are made without one.
+export FERRY_TIMEOUT=2s FERRY_EXPEL=10min
 
 await_tasks() { await 100 "(( \$(grep -c '^ready' log) == 2 ))" || broken "the job has not begun"; }
 
@@ -18,6 +17,27 @@ begin_with_stopped_agents() {
     await 60 "! grep -h ^State /proc/$agent/task/*/status | grep -qv stopped" || broken "an agent runs on"
   done
   touch paused
+}
+
+# It needs word_job.sh.
+begin_with_blackout() {
+  compile unheard_get
+  machines 2
+  start_etcd data
+  disown "$etcd"
+  for m in 0 1; do
+    ip netns exec "m$m" timeout -s KILL 200 \
+      ferry run --job job --machine "$m" --machines 2 "${store[@]}" --interface eth0 --survive -- ./unheard_get &>>log </dev/null &
+  done
+  await_tasks
+  for m in 0 1; do ip link set "port$m" nomaster; done
+  touch paused
+}
+
+end_blackout() { for m in 0 1; do ip link set "port$m" master hub; done; }
+
+expect_errors_meanwhile() {
+  await 60 "(( \$(grep -c '^the get gave FERRY_ERR_UNREACHABLE' log) == 2 ))" || fail "the gets outlast their timeout"
 }
 
 # Until both gets have timed out, and each rank has either been given its error or failed to tell of it.

@@ -251,6 +251,8 @@ void Conductor::publish_view() {
     const ShardId unmirrored = shard_of(rank, ShardKind::unmirrored);
     memory_.entry(unmirrored).epoch.store(view_.placement(unmirrored).epoch, std::memory_order_relaxed);
     entry.admitted.store(view_.rank(rank).admission.incarnation, std::memory_order_relaxed);
+    entry.mark.store(view_.rank(rank).mark, std::memory_order_relaxed);
+    entry.heard.store(view_.rank(rank).heard, std::memory_order_release);
     entry.node_failed_at.store(view_.node(entry.home).failed_at, std::memory_order_relaxed);
     memory_.entry(unmirrored).lost.store(!view_.node(entry.home).has_ranks, std::memory_order_release);
   }
@@ -303,7 +305,6 @@ bool Conductor::settle_failures(Instant now) {
     for (std::uint32_t rank = 0; rank < view_.layout().ranks(); ++rank) {
       RankEntry& entry = memory_.entry(Rank{rank});
       entry.last_failure = view_.rank(Rank{rank}).last_failure;
-      entry.mark = view_.rank(Rank{rank}).mark;
       entry.ended = view_.rank(Rank{rank}).ended();
     }
     collectives_.show_failures(published_failures_);

@@ -106,7 +106,7 @@ bool Seats::see_out(std::uint32_t local_rank) {
   if (const LocalRank& place = memory_.local_rank(local_rank); !place.finalised) {
     if (place.lanes_cleared < view_.rules().lanes) return false;
     if (view_.rank(rank).incarnation != seat.incarnation) return true;
-    outbox_.propose({.kind = EventKind::rank_failed, .rank = rank, .epoch = seat.incarnation});
+    outbox_.propose({.kind = EventKind::rank_failed, .rank = rank, .epoch = seat.incarnation, .too_large = place.note});
   }
   seat.state = Seat::empty;
   return true;
@@ -124,7 +124,7 @@ void Seats::clear(std::uint32_t local_rank) {
     discard_extra_buffers(memory_, local_rank);
   place.lanes_cleared = place.lanes_done = 0;
   place.note = place.logged_note = seats_[local_rank].proposed_note = 0;
-  place.has_left = false;
+  place.has_left = place.owes_last_word = false;
   place.exited = false;
   ++place.reuses;
   ++memory_.header().reuses;

@@ -20,6 +20,7 @@ enum class EventKind : std::uint16_t {
   expel,        // `subject` has been silent for too long. Void if it holds the last copy of a shard, or if
                 // `epoch` is not the author's NodeInfo::neighbours_expelled.
   rank_failed,  // Incarnation `epoch` of `rank` exited without finalising, and all that it wrote is delivered.
+                // `too_large` has its last MarkNote.
   node_done,    // Every rank of the author has gone. Void unless `epoch` is its NodeInfo::newcomers.
   promote,      // The author takes over a shard of `rank`, and `subject` (or nobody) becomes its mirror.
   remirror,     // The author, its primary, makes `subject` (or nobody) the mirror.
@@ -122,6 +123,8 @@ inline constexpr std::int32_t kHasExited = 4;
 inline constexpr std::int32_t kTooSlow = 6;
 // Marks a vouch or a log_moves after which one crash could take the log away.
 inline constexpr std::int32_t kLogIsExposed = 1;
+// Marks a rank_notes by which the launcher of a lost node gives a rank's last word. Void once it has a successor.
+inline constexpr std::int32_t kLastWord = 1;
 // Marks an agent_exited that is void if some shard needs the subject's copy.
 inline constexpr std::int32_t kUnlessNeeded = 1;
 

@@ -22,6 +22,7 @@ void View::fail_rank(Rank id) {
 
 bool View::end_process(const Event& event) {
   if (event.epoch != rank(event.rank).incarnation || is_vacant(event.rank)) return false;
+  take_last_word(event);
   failures_ += failed_at(event.rank) == 0;
   fail_rank(event.rank);
   return true;
@@ -31,6 +32,15 @@ bool View::keep_note(const Event& event) {
   RankInfo& info = ranks_[raw(event.rank)];
   if (event.epoch != info.incarnation || info.failed_at != 0 || event.too_large <= info.note) return false;
   info.note = event.too_large;
+  return true;
+}
+
+bool View::take_last_word(const Event& event) {
+  RankInfo& info = ranks_[raw(event.rank)];
+  if (event.epoch != info.admission.incarnation) return false;
+  info.heard |= life_bit(event.epoch);
+  info.note = 0;
+  if (MarkNote::in(event.too_large).failure != 0) info.mark = event.too_large;
   return true;
 }
 
@@ -83,6 +93,7 @@ bool View::admit(const Event& event) {
     if (!std::exchange(info.waits, false) || !may_come_back(Rank{index})) continue;
     if (info.admission.rounds != last_admission_.rounds) info.earlier_failed_at = info.failed_at;
     info.failed_at = 0;
+    info.heard &= ~life_bit(info.incarnation);
     info.admitted_in = roster();
     info.admission = last_admission_;
     info.admission.incarnation = info.incarnation;

@@ -45,7 +45,9 @@ bool View::apply(const Event& event) {
       effective = authorised && names_rank && end_process(event);
       break;
     case EventKind::rank_notes:
-      return authorised && names_rank && keep_note(event);
+      if (event.status != kLastWord) return authorised && names_rank && keep_note(event);
+      effective = names_rank && take_last_word(event);
+      break;
     case EventKind::ranks_wanted:
       if (!authorised || std::exchange(wants_ranks_, true)) return false;
       first_door_ = admission_in(event).door;

@@ -63,6 +63,7 @@ struct RankInfo {
   RankAdmission admission;              // Of that process.
   std::uint64_t note = 0;               // The latest MarkNote of its process, while that is in the job.
   std::uint64_t mark = 0;               // The last one with a failure that a process has died with.
+  std::uint32_t heard = 0;              // The life_bit of each process whose last word has come.
 
   // How many of its incarnations have ended.
   std::uint32_t ended() const { return incarnation + (failed_at != 0 && !waits); }
@@ -162,6 +163,7 @@ class View {
   bool fail_node(NodeId id, Incarnation incarnation, bool gone);
   bool end_process(const Event& event);
   bool keep_note(const Event& event);
+  bool take_last_word(const Event& event);
   void end_processes_on(NodeId id);
   void fail_rank(Rank id);
   bool end_work(const Event& event);

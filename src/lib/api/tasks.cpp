@@ -240,7 +240,8 @@ Status with_pool(const char* call, ferry_tasks handle, Body body) {
 using namespace ferry;
 
 ferry_status ferry_tasks_begin(int64_t count, const ferry_segment* outputs, int output_count, ferry_tasks* pool) {
-  return outlasting_timeouts(__func__, [&](Client& client) {
+  bool has_begun = false;
+  const Status outcome = outlasting_timeouts(__func__, [&](Client& client) {
     Status refusal = require(count >= 0 && count <= kMostTasks, "a pool has 0 to 2^55 tasks");
     if (refusal == FERRY_OK) refusal = require(pool, "the pointer to the pool is null");
     if (refusal == FERRY_OK) refusal = check_outputs(client, outputs, output_count);
@@ -251,7 +252,7 @@ ferry_status ferry_tasks_begin(int64_t count, const ferry_segment* outputs, int 
       Pool::Plan plan{{.count = std::uint64_t(count), .signature = signature}};
       for_each_output(handles, [&](SegmentId id) { plan.outputs.push_back(client.segments.find(id)); });
       const Status status = enter(std::move(plan));
-      if (status == FERRY_OK) pool->id = raw(client.pool->plan().id);
+      if (status == FERRY_OK) pool->id = raw(client.pool->plan().id), has_begun = true;
       return status;
     };
     if (const auto open = client.entrance.pool_to_join()) {
@@ -264,6 +265,8 @@ ferry_status ferry_tasks_begin(int64_t count, const ferry_segment* outputs, int 
       return with_plan([&](Pool::Plan plan) { return begin_pool(client, rounds, std::move(plan)); });
     });
   });
+  if (has_begun) begin_to_watch();
+  return outcome;
 }
 
 ferry_status ferry_tasks_next(ferry_tasks pool, int64_t* task) {
@@ -273,6 +276,7 @@ ferry_status ferry_tasks_next(ferry_tasks pool, int64_t* task) {
     const AmongRanks among_ranks;
     return task != nullptr ? open.next(*task) : require(false, "the pointer to the task is null");
   });
+  if (status == FERRY_OK && Watch::is_pledge_due()) pledge_last_word();
   if (task != nullptr) Profile::turn_to_task(*task);
   return status;
 }

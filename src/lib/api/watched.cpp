@@ -1,6 +1,6 @@
 #include "lib/api/watched.h"
 
-#include <cstdlib>
+#include <cstdio>
 #include <thread>
 
 #include "lib/api/for_bindings.h"
@@ -42,32 +42,27 @@ bool timeout_ends_task_call(const Attachment& attachment) {
          !may_be_crowded_out(attachment.memory(), Deadline::last_awaited());
 }
 
-// An agent that is stopped cannot say that its node has been expelled.
-bool must_be_expelled(const Attachment& attachment, Duration waited) {
-  return attachment.has_lost_agent() || std::min(waited, attachment.agent_silence()) >= attachment.settings().expel;
+// A rank that has only given up a wait still has its agent, and may be the last to read the job's memory.
+bool is_out_of_job(const Attachment& attachment) {
+  if (attachment.has_left() && !attachment.may_only_read()) return true;
+  const NodeHeader& header = attachment.memory().header();
+  return (attachment.has_lost_agent() && header.expelled) || header.is_given_up;
 }
 
-// The rank outlasts a pause as a collective does, since all ranks may be in the same plight, and have all the memory.
-// If the program has asked for deadlines, it has one try instead, with what is left of the failed call's. But a try
-// without its agent says nothing of the others, and an agent that wakes needs time to reach them.
+// It waits for as long as it takes, since all ranks may be in the same plight, and have all the memory.
 // Between two tries, another thread may end the pool or its watch.
-bool is_mark_heard(Client& client, Status failure) {
-  constexpr Duration kTry = 2s, kTimeToWake = 10s;
-  const Attachment& attachment = client.attachment;
-  const Settings& settings = attachment.settings();
-  const bool has_time_left =
-      settings.timeout_was_given && failure != FERRY_ERR_UNREACHABLE && failure != FERRY_ERR_TIMEOUT;
-  const Duration pause = std::max<Duration>(kTry / 2, attachment.memory().header().agent.lease / 4);
-  Duration patience = has_time_left ? std::max(settings.timeout - Deadline::spent(), kTry) : kTry;
-  Duration waited{}, allowed = settings.timeout_was_given ? patience : Duration::max();
+bool make_mark_outlive_rank(Client& client) {
   Ledger::Announcement announcement;
-  const auto announce = [&] { return client.pool->announce_mark(Timeout(patience), announcement); };
+  const auto announce = [&] { return client.pool->announce_mark(announcement); };
+  const Instant quiet_until = Clock::now() + time_to_answer(client.attachment.settings());
   while (client.watch.record(announce) != FERRY_OK && !announcement.is_logged) {
-    waited += std::exchange(patience, kTry);
-    if (std::exchange(announcement.agent_silent, {}) >= pause) allowed = std::max(allowed, waited + kTimeToWake);
-    if (waited >= std::min(allowed, time_to_leave(settings)) || must_be_expelled(attachment, waited)) return false;
-    say_still_waiting(attachment, "a call has failed, and its pool cannot be told of that yet");
+    if (is_out_of_job(client.attachment)) return false;  // Otherwise the note has come before any last word is read.
+    if (client.watch.has_pledged()) break;
+    char reason[400];
+    std::snprintf(reason, sizeof reason, "%.340s; its pool cannot be told of that yet", ferry_last_error());
+    if (Clock::now() >= quiet_until) say_still_waiting(client.attachment, reason);
   }
+  client.rma.requests.abandon(announcement.swap.request);
   return true;
 }
 
@@ -100,15 +95,32 @@ bool Repeats::go_on(Status status) {
   return true;
 }
 
+void begin_to_watch() {
+  if (the_client->attachment.settings().timeout_binds_tasks) the_client->watch.want_pledge(), pledge_last_word();
+}
+
+// While the ledger is silent, this takes only a small part of the rank's time.
+void pledge_last_word() {
+  if (caller != Caller::may_not_look || is_failing || the_client == nullptr || the_client->attachment.is_expelled())
+    return;
+  const Duration patience = time_to_answer(the_client->attachment.settings());
+  the_client->watch.pledge(8 * patience, [&] {
+    Deadline::begin_call();
+    Deadline::cut_short(patience);
+    return the_client->pool->record_pledge();
+  });
+  explain(FERRY_OK, "");
+}
+
 // A caller that raises or insists never goes on after an error, and FERRY_ERR_TASK is the pool's own word.
 Status mark_rank(const char* call, Status failure) {
   if (caller != Caller::may_not_look || failure == FERRY_ERR_TASK) return failure;
   if (is_failing || the_client == nullptr || !the_client->watch.is_on()) return failure;
-  if (failure == FERRY_ERR_EXPELLED) return end_unheard(), failure;
+  if (failure == FERRY_ERR_EXPELLED && is_out_of_job(the_client->attachment)) return end_unheard(), failure;
   the_client->watch.mark(call, failure);
   if (timeout_ends_task_call(the_client->attachment))
     add_to_report("set FERRY_GIVE_UP for tasks to wait longer than FERRY_TIMEOUT");
-  if (!is_mark_heard(*the_client, failure)) end_unheard();
+  if (!make_mark_outlive_rank(*the_client)) end_unheard();
   explain(FERRY_OK, "");  // A timeout on the way explains no later error.
   add_to_report("until its loop is over, that fails the open pool");
   add_to_report(kHowToUnwatch);

@@ -31,7 +31,15 @@ class Repeats {
 
 // Passes on the final status of a call.
 [[gnu::cold]] Status mark_rank(const char* call, Status failure);
-inline Status watched(const char* call, Status status) { return is_done(status) ? status : mark_rank(call, status); }
+// A rank whose errors must come in time pledges its last word with its first call of a pool that could mark it. In C
+// that is ferry_tasks_begin, and a program that makes none, as in Python, owes nothing.
+void begin_to_watch();
+[[gnu::cold]] void pledge_last_word();
+inline Status watched(const char* call, Status status) {
+  if (!is_done(status)) return mark_rank(call, status);
+  if (Watch::is_pledge_due()) pledge_last_word();
+  return status;
+}
 
 template <class Issue>
 Status outlasting_refusals(const char* call, Issue& issue, Repeats& repeats) {

@@ -1,7 +1,7 @@
 // A pool's shared state: one rank's part of a hidden segment.
 //
 //   the counter | how many extra cells are taken | whether a sum was inexact | whether a fence met a loss
-//   | a cell for each rank | extra cells, for ranks that hold several tasks at once | a mark for each rank (watch.h)
+//   | a cell for each rank | extra cells, for ranks that hold several tasks at once | a Standing for each rank
 //   | the runners of each cell (runners.h)
 //
 // A claim takes a task from the counter and writes it into the claimer's cell, in one step. A cell is claimed with
@@ -39,6 +39,12 @@ struct CellRequests {
   std::uint64_t to_run_ahead : 20;  // Of those. Only whether there are any matters.
 };
 
+// What the ledger has of one rank's calls (watch.h).
+struct Standing {
+  std::uint64_t mark = 0;
+  std::uint64_t pledge = 0;  // The incarnation that owes its last word, plus one; or 0.
+};
+
 // A cell, and what the ledger says of it.
 struct HeldTask {
   std::uint32_t cell = 0;
@@ -48,9 +54,11 @@ struct HeldTask {
 
 inline constexpr std::uint64_t kCounterOffset = 0, kExtraCellsOffset = 8, kInexactOffset = 16, kLossOffset = 20;
 constexpr std::uint64_t offset_of_cell(std::uint64_t cell) { return 24 + cell * sizeof(Cell); }
-constexpr std::uint64_t offset_of_mark(std::uint64_t cells, std::uint32_t rank) { return offset_of_cell(cells + rank); }
+constexpr std::uint64_t offset_of_standing(std::uint64_t cells, std::uint32_t rank) {
+  return offset_of_cell(cells) + rank * sizeof(Standing);
+}
 constexpr std::uint64_t offset_of_runners(std::uint64_t cells, std::uint32_t ranks, std::uint64_t cell) {
-  return offset_of_mark(cells, ranks) + cell * sizeof(Runners);
+  return offset_of_standing(cells, ranks) + cell * sizeof(Runners);
 }
 constexpr std::uint64_t ledger_bytes(std::uint64_t cells, std::uint32_t ranks) {
   return offset_of_runners(cells, ranks, cells);

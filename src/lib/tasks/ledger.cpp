@@ -10,6 +10,7 @@ namespace ferry {
 namespace {
 
 constexpr Duration kNapForLog = 5ms;
+constexpr Duration kTimeForLastWords = 5s;  // Others may report a node's loss before its launcher hears of it.
 
 // Three times this node's share of the copies that the crash of a machine takes, or of a node if there is one machine.
 std::uint64_t copies_that_crashes_bring(const NodeHeader& header, std::uint64_t held) {
@@ -101,14 +102,27 @@ Status Ledger::store(std::uint64_t cell, Cell value, Resumable& pending) {
   return atomic(Verb::swap, offset_of_cell(cell), sizeof value, value.word(), pending);
 }
 
-Status Ledger::swap_mark(Status failure, Resumable& pending) try {
-  const std::uint32_t me = raw(attachment_.rank());
-  const Status status = atomic(Verb::swap, offset_of_mark(cells_, me), 8, std::int64_t(mark_of(me, failure)), pending);
+Status Ledger::swap_own(std::size_t offset, std::uint64_t value, Resumable& pending) try {
+  const std::uint64_t at = offset_of_standing(cells_, raw(attachment_.rank())) + offset;
+  const Status status = atomic(Verb::swap, at, sizeof value, std::int64_t(value), pending);
   if (status == FERRY_OK || status == FERRY_ERR_LOST) return FERRY_OK;
   if (status == FERRY_ERR_EXPELLED) return status;
-  return explain(FERRY_ERR_UNREACHABLE, "a call of this rank has failed, and its pool cannot be told of that yet");
+  return explain(FERRY_ERR_UNREACHABLE, "the pool cannot be told yet how this rank's calls have fared");
 } catch (const std::bad_alloc&) {
   return FERRY_ERR_UNREACHABLE;
+}
+
+Status Ledger::swap_mark(Status failure, Resumable& pending) {
+  return swap_own(offsetof(Standing, mark), mark_of(raw(attachment_.rank()), failure), pending);
+}
+
+Status Ledger::record_pledge(bool is_given) {
+  place().owes_last_word = true;
+  Resumable swap;
+  const Status status = swap_own(offsetof(Standing, pledge), is_given ? attachment_.incarnation() + 1ULL : 0, swap);
+  rma_.requests.abandon(swap.request);
+  if (status == FERRY_OK) place().owes_last_word = is_given;
+  return status;
 }
 
 Status Ledger::record_mark(Status failure) {
@@ -134,20 +148,15 @@ bool Ledger::has_log_kept(Status failure) const {
   return Status(note.failure) == failure && note.pool == name_in_notes() && place().logged_note == word;
 }
 
-Status Ledger::announce_mark(Status failure, Timeout patience, Announcement& announcement) {
-  Resumable swap;
-  Status status = FERRY_ERR_UNREACHABLE;
-  while (!(announcement.is_logged = has_log_kept(failure)) && patience.check(attachment_) == FERRY_OK) {
-    announcement.agent_silent = std::max(announcement.agent_silent, attachment_.agent_silence());
-    Deadline::begin_call();
-    Deadline::cut_short(Timeout::kSlice);
-    status = swap_mark(failure, swap);
-    if (status != FERRY_ERR_UNREACHABLE) break;
-    ask_log_to_keep(failure);
-    std::this_thread::sleep_for(kNapForLog);
-  }
-  rma_.requests.abandon(swap.request);
-  return status;
+Status Ledger::announce_mark(Status failure, Announcement& announcement) {
+  Deadline::begin_call();
+  Deadline::cut_short(Timeout::kSlice);
+  announcement.is_logged = has_log_kept(failure);
+  if (announcement.is_logged) return FERRY_ERR_UNREACHABLE;
+  if (!attachment_.has_left() && swap_mark(failure, announcement.swap) == FERRY_OK) return FERRY_OK;
+  ask_log_to_keep(failure);
+  std::this_thread::sleep_for(kNapForLog);
+  return FERRY_ERR_UNREACHABLE;
 }
 
 Status Ledger::erase_mark() {
@@ -207,25 +216,42 @@ Status Ledger::read(std::uint64_t first, std::span<HeldTask> cells) {
   return FERRY_OK;
 }
 
-Status Ledger::read_highest_mark(std::uint64_t& highest) {
-  for (std::uint32_t rank = 0; rank < attachment_.ranks(); ++rank)
-    if (const MarkNote note = MarkNote::in(attachment_.memory().entry(Rank{rank}).mark); note.pool == name_in_notes())
-      highest = std::max(highest, mark_of(rank, Status(note.failure)));
-  constexpr std::uint32_t kMarksAtOnce = 512;
-  std::uint64_t marks[kMarksAtOnce];
-  for (std::uint32_t first = 0; first < attachment_.ranks(); first += kMarksAtOnce) {
-    const std::span some(marks, std::min(kMarksAtOnce, attachment_.ranks() - first));
-    const std::uint64_t offset = offset_of_mark(cells_, first);
+bool Ledger::lacks_last_word(Rank rank, const Standing& standing) const {
+  const RankEntry& entry = attachment_.memory().entry(rank);
+  return standing.pledge != 0 && entry.ended >= standing.pledge && (entry.heard & life_bit(standing.pledge - 1)) == 0;
+}
+
+// The notes are read last, since a last word may bring one.
+Status Ledger::read_standings(std::uint64_t& highest_mark, std::uint64_t& vanished) {
+  constexpr std::uint32_t kRanksAtOnce = 512;
+  Standing standings[kRanksAtOnce];
+  Timeout patience(kTimeForLastWords);
+  for (std::uint32_t first = 0; first < attachment_.ranks(); first += kRanksAtOnce) {
+    const std::span some(standings, std::min(kRanksAtOnce, attachment_.ranks() - first));
+    const std::uint64_t offset = offset_of_standing(cells_, first);
     if (const Status status = rma_.reader.get_between_rounds(host_, offset, std::as_writable_bytes(some)))
       return status;
-    highest = std::max(highest, std::ranges::max(some));
+    for (std::uint32_t rank = first; const Standing& standing : some) {
+      highest_mark = std::max(highest_mark, standing.mark);
+      while (lacks_last_word(Rank{rank}, standing) && patience.check(attachment_) == FERRY_OK)
+        std::this_thread::sleep_for(kNapForLog);
+      if (lacks_last_word(Rank{rank++}, standing)) vanished = rank;
+    }
   }
+  for (std::uint32_t rank = 0; rank < attachment_.ranks(); ++rank)
+    if (const MarkNote note = MarkNote::in(attachment_.memory().entry(Rank{rank}).mark); note.pool == name_in_notes())
+      highest_mark = std::max(highest_mark, mark_of(rank, Status(note.failure)));
   return FERRY_OK;
 }
 
-Status Ledger::read_own_mark(std::uint64_t& mark) {
-  const std::uint64_t offset = offset_of_mark(cells_, raw(attachment_.rank()));
-  return rma_.reader.get_between_rounds(host_, offset, std::as_writable_bytes(std::span(&mark, 1)));
+// A last word that has not come by now never counts.
+Status Ledger::read_own_standing(bool& fails_pool) {
+  Standing own;
+  const std::uint64_t offset = offset_of_standing(cells_, raw(attachment_.rank()));
+  const Status status = rma_.reader.get_between_rounds(host_, offset, std::as_writable_bytes(std::span(&own, 1)));
+  const std::uint32_t heard = attachment_.memory().entry(attachment_.rank()).heard;
+  fails_pool = own.mark != 0 || (own.pledge != 0 && (heard & life_bit(own.pledge - 1)) == 0);
+  return status;
 }
 
 // ---- Receipts ----

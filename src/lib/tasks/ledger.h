@@ -20,7 +20,7 @@ class Ledger {
   };
   struct Announcement {
     bool is_logged = false;
-    Duration agent_silent{};  // The longest that this rank's own agent was seen to have stood still.
+    Resumable swap;  // For the caller to abandon.
   };
   struct Head {
     std::uint64_t counter = 0;
@@ -43,6 +43,8 @@ class Ledger {
   static std::uint64_t affordable_parking(const Attachment& attachment, std::span<const std::uint64_t> shard_bytes,
                                           std::uint64_t tallies);
   Ledger(const Attachment& attachment, Rma& rma, const Segment& segment, Rank host, std::uint64_t cells);
+  Ledger(const Ledger&) = delete;
+  ~Ledger() { place().owes_last_word = false; }
 
   // How receipts name a task, so that none is taken for one of an earlier pool.
   Receipt name_of(std::uint32_t cell, std::uint64_t task) const {
@@ -56,8 +58,9 @@ class Ledger {
 
   // These wait for as long as it takes, and need no heap.
   Status read(Head& head);
-  Status read_highest_mark(std::uint64_t& highest);
-  Status read_own_mark(std::uint64_t& mark);
+  // `vanished` becomes some rank, plus one, whose process has pledged its last word and ended without.
+  Status read_standings(std::uint64_t& highest_mark, std::uint64_t& vanished);
+  Status read_own_standing(bool& fails_pool);  // For a newcomer.
   Status for_each_cell(const Head& head, auto visit) {
     HeldTask cells[kCellsAtOnce];
     for (std::uint64_t first = 0; first < head.cells; first += kCellsAtOnce) {
@@ -70,9 +73,10 @@ class Ledger {
 
   // These may be called again after FERRY_ERR_UNREACHABLE.
   Status record_mark(Status failure);  // After FERRY_OK, a survey finds that or the ledger lost.
-  // The same, but if the ledger is slow the event log is asked too. It ends as soon as either has the mark.
-  Status announce_mark(Status failure, Timeout patience, Announcement& announcement);
+  // One short try at the same. If that fails, it leaves a note for the event log.
+  Status announce_mark(Status failure, Announcement& announcement);
   Status erase_mark();  // From both.
+  Status record_pledge(bool is_given);
   // These four apply before this rank's next claim or store.
   Status record_inexact();
   Status record_loss();
@@ -84,7 +88,9 @@ class Ledger {
  private:
   static constexpr std::uint64_t kCellsAtOnce = 256;
   Status read(std::uint64_t first, std::span<HeldTask> cells);
+  Status swap_own(std::size_t offset, std::uint64_t value, Resumable& pending);  // Within this rank's Standing.
   Status swap_mark(Status failure, Resumable& pending);
+  bool lacks_last_word(Rank rank, const Standing& standing) const;
   LocalRank& place() const { return attachment_.memory().local_rank(attachment_.local_rank()); }
   std::uint32_t name_in_notes() const { return std::uint32_t(scramble(raw(host_.segment->id.load()))); }
   void ask_log_to_keep(Status failure);

@@ -17,7 +17,7 @@ struct Meetings::Survey {
   std::uint64_t counter_lost = false;
   std::uint64_t counter = 0;
   std::uint64_t inexact = false, has_met_loss = false;
-  std::uint64_t mark = 0;
+  std::uint64_t mark = 0, vanished = 0;  // As in Ledger::read_standings.
   Cell hopeless;  // A task that will not be run again, if there is one.
   std::uint64_t listed = 0;
   HeldTask orphans[kOrphansAtOnce] = {};
@@ -50,7 +50,7 @@ Status Meetings::meet(Rounds& rounds, const Report& mine, std::span<const HeldTa
   mark = std::max(mark, survey.mark);
   claimed_ = std::min(count_, std::max(claimed, survey.counter));
   const std::uint64_t volunteers = survey.listed > 0 ? volunteers_below(attachment_.ranks()) : 0;
-  if (mark != 0 || volunteers == 0) {
+  if (mark != 0 || survey.vanished != 0 || volunteers == 0) {
     verdict_ = mark != 0 ? blame_mark(mark, mine) : judge(survey, (rounds.flags & kSomeStopped) != 0);
     return FERRY_OK;
   }
@@ -111,7 +111,7 @@ Status Meetings::read_orphans(Survey& survey) {
       survey.orphans[survey.listed++] = held;
   };
   if (status == FERRY_OK) status = ledger_.for_each_cell(head, consider);
-  if (status == FERRY_OK) status = ledger_.read_highest_mark(survey.mark);
+  if (status == FERRY_OK) status = ledger_.read_standings(survey.mark, survey.vanished);
   if (status == FERRY_ERR_EXPELLED) return status;
   survey.counter = head.counter;
   survey.inexact = head.inexact;
@@ -132,6 +132,15 @@ Meetings::Verdict Meetings::blame_mark(std::uint64_t mark, const Report& mine) c
   return verdict;
 }
 
+Meetings::Verdict Meetings::blame_silence(Rank rank) const {
+  Verdict verdict{FERRY_ERR_TASK};
+  std::snprintf(verdict.reason, sizeof verdict.reason,
+                "node %u has vanished, so nobody knows whether a call of rank %u had failed; to finish such a pool, "
+                "set FERRY_GIVE_UP beside FERRY_TIMEOUT; %s",
+                raw(attachment_.memory().entry(rank).home), raw(rank), kHowToUnwatch);
+  return verdict;
+}
+
 Meetings::Verdict Meetings::judge(const Survey& survey, bool any_stopped) const {
   const auto blame = [](unsigned long long task, const char* fault) {
     Verdict verdict{FERRY_ERR_TASK};
@@ -139,6 +148,7 @@ Meetings::Verdict Meetings::judge(const Survey& survey, bool any_stopped) const 
     return verdict;
   };
   if (survey.counter_lost) return {FERRY_ERR_LOST, "the pool's counter"};
+  if (survey.vanished != 0) return blame_silence(Rank(survey.vanished - 1));
   if (const Cell cell = survey.hopeless; cell.holds_task(count_)) {
     if (cell.lost) return {FERRY_ERR_LOST, "the receipts of a task that was left unfinished"};
     if (cell.differs && !cell.is_repeated) return blame(cell.task(), "lacks part of a scatter, and was not given back");

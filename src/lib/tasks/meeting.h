@@ -64,6 +64,7 @@ class Meetings {
   std::optional<Rank> last_volunteer() const;
   Status read_orphans(Survey& survey);
   Verdict blame_mark(std::uint64_t mark, const Report& mine) const;
+  Verdict blame_silence(Rank rank) const;
   Verdict judge(const Survey& survey, bool any_stopped) const;
 
   const Attachment& attachment_;

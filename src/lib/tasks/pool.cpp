@@ -62,12 +62,12 @@ Pool::Pool(const Attachment& attachment, Rma& rma, CollectiveHistory& history, E
 }
 
 // Ranks meet only once no task is left to claim, or all have stopped. A ledger that is lost ends the pool, and so does
-// a mark, which this process must therefore neither replace nor erase.
+// a mark or a broken pledge, which this process must therefore neither replace nor erase.
 Status Pool::succeed_predecessor(bool has_met) {
   own_cell_taken_ = gave_back_ = true;
-  std::uint64_t mark = 0;
+  bool fails_pool = false;
   Ledger::Head head;
-  Status status = ledger_.read_own_mark(mark);
+  Status status = ledger_.read_own_standing(fails_pool);
   if (status == FERRY_OK) status = ledger_.read(head);
   const auto inherit = [&](const HeldTask& held) {
     if (held.runners.latest() != attachment_.rank()) return;
@@ -75,7 +75,7 @@ Status Pool::succeed_predecessor(bool has_met) {
     const bool is_unfinished = held.value.holds_task(plan_.count) && !planted(Bug::newcomer_claims_over_task);
     (is_unfinished ? inherited_ : spare_).push_back(held);
   };
-  stopped_ = mark != 0;
+  stopped_ = fails_pool;
   came_late_ = has_met && !planted(Bug::newcomer_inherits_dealt_task);
   if (status == FERRY_OK && !stopped_ && !came_late_) {
     const ParkingPlan parking = plan_.parking(plan_.hidden, attachment_.ranks());
@@ -84,7 +84,7 @@ Status Pool::succeed_predecessor(bool has_met) {
     may_park_ &= status == FERRY_OK;  // Or it would overwrite copies on which a later delivery relies.
     if (status != FERRY_ERR_EXPELLED) status = ledger_.for_each_cell(head, inherit);
   }
-  if (mark != 0) watch_.stop_recording();
+  if (fails_pool) watch_.stop_recording();
   stopped_ |= status != FERRY_OK;
   return status == FERRY_ERR_LOST ? FERRY_OK : status;
 }
@@ -488,13 +488,13 @@ Status Pool::leave() {
 Status Pool::unwatch() {
   const std::lock_guard lock(mutex_);
   if (has_hired_ && watch_.is_on()) return explain(FERRY_ERR_STATE, "this rank has asked for a task already");
-  return watch_.turn_off([this] { return ledger_.erase_mark(); });
+  return watch_.turn_off([this] { return ledger_.erase_mark(); }, [this] { return ledger_.record_pledge(false); });
 }
 
 Status Pool::record_mark() { return ledger_.record_mark(watch_.failure()); }
 
-Status Pool::announce_mark(Timeout patience, Ledger::Announcement& announcement) {
-  return ledger_.announce_mark(watch_.failure(), patience, announcement);
+Status Pool::announce_mark(Ledger::Announcement& announcement) {
+  return ledger_.announce_mark(watch_.failure(), announcement);
 }
 
 void Pool::stop() {

@@ -81,9 +81,10 @@ class Pool {
 
   Status unwatch();
   void run_ahead(std::uint32_t depth) { depth_ = depth; }
-  // These two are for Watch::record, and as in Ledger.
+  // These three are for the Watch, and as in Ledger.
   Status record_mark();
-  Status announce_mark(Timeout patience, Ledger::Announcement& announcement);
+  Status announce_mark(Ledger::Announcement& announcement);
+  Status record_pledge() { return ledger_.record_pledge(true); }
   void stop();
   ferry_tasks_report report();
 

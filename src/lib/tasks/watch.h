@@ -4,14 +4,21 @@
 // what it has made of them, or kept. So the failure marks the rank before the call returns, and a marked rank adds
 // nothing more. The pool then ends with an error even if the rank dies, since it may have shared what it made, by a
 // pointer or a file. So before the call returns, the mark is recorded in the pool's ledger, or else in the event log.
-// The call waits until one of them answers. If the rank is expelled or gives up first, the process ends (unheard.h).
-// journal/errors-in-tasks.md has the reasoning.
+// The call waits until one of them answers.
+//
+// A rank that must give its errors in time cannot wait. It puts a pledge into the ledger beforehand: the pool may end
+// well only with this process's last word. A failed call then need only leave a note in the node's memory. The rank
+// brings its mark to the next meeting; or if it dies, its agent or launcher passes the note on; or else the pool fails.
+//
+// No timer ends a rank. It ends only if its node is known to be lost (unheard.h), since nobody would read a note then.
+// journal/errors-in-tasks.md and journal/last-words.md have the reasoning.
 #pragma once
 
 #include <atomic>
 #include <mutex>
 #include <shared_mutex>
 
+#include "base/time/clock.h"
 #include "lib/status.h"
 
 namespace ferry {
@@ -19,13 +26,16 @@ namespace ferry {
 class Watch {
  public:
   void begin() { failure_ = FERRY_OK, call_ = "a call", record_ = unwritten, is_open_ = is_on_ = true; }
-  // The program looks at every status itself, and so at earlier ones. Calls erase() if one may be on record.
-  template <class Erase>
-  Status turn_off(Erase erase) {
+  // The program looks at every status itself, and so at earlier ones. Erases what may be on record.
+  Status turn_off(auto erase_mark, auto erase_pledge) {
     const std::lock_guard lock(recording_);
     if (record_ == begun || record_ == written) {
       record_ = begun;
-      if (const Status status = erase()) return status;
+      if (const Status status = erase_mark()) return status;
+    }
+    if (pledge_ == begun || pledge_ == written) {
+      pledge_ = begun;
+      if (const Status status = erase_pledge()) return status;
     }
     record_ = needless;
     switch_off();
@@ -34,7 +44,7 @@ class Watch {
   // The pool has its verdict. Once this returns, no thread is at its ledger for a record.
   void stop_recording() {
     const std::lock_guard lock(recording_);
-    record_ = needless;
+    record_ = pledge_ = needless, is_pledge_due_ = false;
   }
   void end() { switch_off(), is_open_ = false; }
 
@@ -60,12 +70,29 @@ class Watch {
     return status;
   }
 
+  // Until the pledge is on record, failed calls wait.
+  void want_pledge() {
+    const std::lock_guard lock(recording_);
+    if (record_ != needless) pledge_ = unwritten, pledge_at_ = Instant{}, is_pledge_due_ = true;
+  }
+  static bool is_pledge_due() { return is_pledge_due_.load(std::memory_order_relaxed); }
+  bool has_pledged() const { return pledge_ == written; }
+  // Calls write(), unless another try has begun within the `pause`.
+  void pledge(Duration pause, auto write) {
+    const std::shared_lock lock(recording_);
+    const Instant now = Clock::now();
+    if (Instant at = pledge_at_; pledge_ >= written || now < at || !pledge_at_.compare_exchange_strong(at, now + pause))
+      return;
+    pledge_ = begun;
+    if (write() == FERRY_OK) pledge_ = written, is_pledge_due_ = false;
+  }
+
  private:
   enum Record { unwritten, begun, written, needless };
 
   void switch_off() {
     const std::lock_guard lock(marking_);
-    is_on_ = false, failure_ = FERRY_OK;
+    is_on_ = is_pledge_due_ = false, failure_ = FERRY_OK, pledge_ = needless;
   }
 
   std::atomic<bool> is_open_ = false, is_on_ = false;
@@ -73,7 +100,9 @@ class Watch {
   std::atomic<Status> failure_ = FERRY_OK;
   std::atomic<const char*> call_ = "";
   std::shared_mutex recording_;  // Shared, so that each thread has a timeout of its own.
-  std::atomic<Record> record_ = needless;
+  std::atomic<Record> record_ = needless, pledge_ = needless;
+  std::atomic<Instant> pledge_at_;
+  static inline constinit std::atomic<bool> is_pledge_due_ = false;  // Every call that succeeds looks at it.
 };
 
 // What other ranks hear of a mark. It is 0 for none. The highest counts, and that must be a loss if there is one.

@@ -36,6 +36,7 @@ class LivenessLock {
     }
   }
 
+  int file() const { return file_.get(); }
   bool is_memory_unused() const { return flock(file_.get(), LOCK_EX | LOCK_NB) == 0; }
 
  private:

@@ -60,6 +60,7 @@ struct alignas(64) LocalRank {
   RankAdmission admission;                   // Written before the Welcome.
   std::atomic<std::uint64_t> note;           // Its latest MarkNote.
   std::atomic<std::uint64_t> logged_note;    // The latest that the event log has.
+  std::atomic<bool> owes_last_word;          // Its pool may ask for that (lib/tasks/watch.h).
   std::atomic<Instant> waits_until;          // It has just been seen to wait in a round, and counts as running so long.
   std::atomic<Instant> needs_no_log_until;   // That round has just been seen to wait only for ranks that live.
   std::atomic<NodeId> silent_in_round;       // One of that round's nodes, or kNoNode. The rank resets it for each.
@@ -89,7 +90,8 @@ struct RankEntry {
   std::atomic<std::uint32_t> ended, last_failure;  // As in RankInfo, from the same moment, and whatever the round.
   std::atomic<std::uint32_t> admitted;             // The incarnation of its last process to be in the job.
   std::atomic<std::uint32_t> node_failed_at;       // As NodeInfo::failed_at, of its home. Set before ShardEntry::lost.
-  std::atomic<std::uint64_t> mark;                 // As in RankInfo, from the same moment as `ended`.
+  std::atomic<std::uint32_t> heard;                // As in RankInfo. Set after `mark`, and before `ended`.
+  std::atomic<std::uint64_t> mark;                 // As in RankInfo.
   std::atomic<bool> is_admitted;                   // For observers: it has a process in the job, counted yet or not.
 };
 
@@ -170,6 +172,7 @@ struct NodeHeader {
   bool clock_may_stop;      // A lease then proves nothing: the node may have been frozen for longer than it seems.
   bool machine_may_freeze;  // The same, but only for leases from other machines.
   std::atomic<bool> expelled;
+  std::atomic<bool> is_given_up;                 // Its launcher has found it lost, and reads no later notes.
   std::atomic<bool> doubts_membership;           // Sealed gets need a voucher (core/lane/vouchers.h).
   std::atomic<bool> short_of_memory;             // The agent is living on its slack (agent/slack.h).
   std::atomic<bool> unprotected;                 // Some ShardEntry says so.
