@@ -4,6 +4,7 @@ import random
 import shutil
 import time
 from collections import Counter
+from contextlib import nullcontext
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 
@@ -113,7 +114,9 @@ def inject(nemesis: Nemesis, plan: Plan) -> None:
         time.sleep(nemesis.random.uniform(0, 0.3))
         if fault is faults.tight.crash_after_tight_pause and not nemesis.shape.restart_agents:
             break  # The job could not recover from it.
-        fault(nemesis)
+        keeps_ranks_heard = fault in faults.KEEP_RANKS_HEARD and not nemesis.shape.own_log
+        with nullcontext() if keeps_ranks_heard else nemesis.between_watched_pools():
+            fault(nemesis)
         nemesis.await_recovery()
     if nemesis.shape.large_machines:
         faults.machines.leave_one_machine(nemesis)

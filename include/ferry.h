@@ -400,10 +400,10 @@ int ferry_rank_failed(int rank);
  *  - If a transfer, atomic, lock, unlock, wait, test, flush, fence, access, pointer, new buffer or read of a save fails
  *    all the same, in any thread, before the loop is over, the rank adds nothing more and takes no further task. The
  *    pool then ends on every rank with FERRY_ERR_LOST if that was the error, and with FERRY_ERR_TASK otherwise.
- *    It does so even if that rank has died meanwhile. So the call first tells the pool or the event log. If
- *    neither answers before its node is lost, or a collective would give up, it ends the process with 1. If
- *    FERRY_TIMEOUT is set, it does so within the call's timeout, or within 2 s if less is left. Only a pause of its own
- *    agent is still waited out, and 10 s more.
+ *    It does so even if that rank has died meanwhile. So the call first tells the pool or the event log, and waits
+ *    until one answers. If its node is known to be lost first, it ends the process with 1.
+ *  - If FERRY_TIMEOUT is set and FERRY_GIVE_UP is not, it does not wait for them. The pool then ends with FERRY_ERR_TASK
+ *    if a node is lost and no launcher can say how its ranks' calls had fared, as when a machine loses power.
  *
  * Any number of threads may call ferry_tasks_next at once, and each gets tasks of its own. One pool is open at a time,
  * and no rank may enter another collective between its first ferry_tasks_next and ferry_tasks_end. */
@@ -439,8 +439,8 @@ ferry_status ferry_tasks_run_ahead(ferry_tasks pool, int depth);
  * After any other error the thread holds no task, and the others go on without it. FERRY_ERR_NO_MEMORY says that there
  * is no room for one more thread to hold a task.
  * FERRY_ERR_TASK comes in place of the final -1, on every rank, if a task differed or was begun 3 times in vain
- * on nodes that were neither warned nor lost, or seems to be what crashes its nodes, or was at two deaths and the job
- * cannot afford a third, or a call failed. So does FERRY_ERR_LOST. */
+ * on nodes that were neither warned nor lost, or seems to be what crashes its nodes; if unfinished tasks were at two
+ * deaths and the job cannot afford a third; or if a call failed. So does FERRY_ERR_LOST. */
 ferry_status ferry_tasks_next(ferry_tasks pool, int64_t* task);
 /* Collective, and a barrier. Ends the pool and its phases, so that the sums are visible; unless it times out, and must
  * be called again. FERRY_ERR_RANKS_FAILED says that ranks failed since the pool began, and the sums are complete all

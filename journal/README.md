@@ -76,6 +76,7 @@ A page tells what was known when it was written. [The architecture](../docs/inte
 |---|---|
 | [task-pools](task-pools.md) | Tasks that count exactly once, and a tally for each cell in place of sweeps and deposits; how every copy has room for them |
 | [errors-in-tasks](errors-in-tasks.md) | A pool's sums are right, or its end says that they are not |
+| [last-words](last-words.md) | A failed call of a rank that nobody hears |
 | [room-for-tallies](room-for-tallies.md) | Room for tallies that does not grow with the job |
 | [running-ahead](running-ahead.md) | Pools that run ahead of their fences |
 | [preempted-tasks](preempted-tasks.md) | Which unfinished runs count against their task |

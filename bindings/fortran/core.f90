@@ -319,6 +319,7 @@ contains
   subroutine ferry_abandon(request, stat)
     type(ferry_request), intent(inout) :: request
     integer, intent(out), optional :: stat
+    call insist_without(stat)
     call report(c_abandon(request), stat)
   end subroutine
 

@@ -365,6 +365,7 @@ contains
     integer, intent(out), optional :: stat
     type(c_ptr) :: memory
     memory = c_null_ptr
+    call insist_without(stat)
     call report(c_buffer_alloc(bytes_of(count), memory), stat)
     nullify (values)
     if (c_associated(memory)) call c_f_pointer(memory, values, [count])

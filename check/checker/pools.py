@@ -209,7 +209,9 @@ def _check_error(history: History, pool: Pool, marks: list[Call]):
 
     def explain(runs: list[Run]) -> bool:
         runners = ({run.claim.rank for run in some} for some in group(runs, lambda run: run.claim.task).values())
-        return any(_spares_the_last(history, pool, claiming | (ranks & pool.failed)) for ranks in [set(), *runners])
+        if _leave_only_the_last(history, pool, claiming | ({run.claim.rank for run in runs} & pool.failed)):
+            return True
+        return any(_leave_no_spare(history, pool, claiming | (ranks & pool.failed)) for ranks in [set(), *runners])
 
     if not explain(unfinished):
         yield Violation("task-error", "no task was begun three times in vain, and ranks were left", (pool.end,))
@@ -217,13 +219,31 @@ def _check_error(history: History, pool: Pool, marks: list[Call]):
         yield Violation("given-back", "a run that was given back has counted as a death", (pool.end,))
 
 
-def _spares_the_last(history: History, pool: Pool, victims: set[int]) -> bool:
-    """Two ranks died with one task. One rank was left; or a node went too, and one more crash could lose data."""
-    survivors = set(history.ranks) - set(pool.end.failed)
-    if len(victims) < 2 or len(survivors) == 1:
-        return len(victims) >= 2
+def _crashed_nodes(history: History, pool: Pool, victims: set[int]) -> set[int]:
+    nodes = {history.node_of[rank] for rank in victims}
     gone = {node for f in history.faults if f.start < pool.end.end and history.destroys(f) for node in f.nodes}
-    if history.knows_faults and not any(history.node_of[rank] in gone for rank in victims):
+    return nodes & gone if history.knows_faults else nodes
+
+
+def _are_two_deaths(history: History, pool: Pool, victims: set[int]) -> bool:
+    """The ranks of a node that crashed are one death, unless a fault has killed some of them apart."""
+    nodes = {history.node_of[rank] for rank in victims}
+    apart = not history.knows_faults or any(f.effect == "kill_ranks" and victims & set(f.ranks) for f in history.faults)
+    return len(nodes) >= 2 or (len(victims) >= 2 and (apart or not _crashed_nodes(history, pool, victims)))
+
+
+def _leave_only_the_last(history: History, pool: Pool, victims: set[int]) -> bool:
+    """Two died with any tasks. One rank was left; or one node, if a node was among the two."""
+    survivors = set(history.ranks) - set(pool.end.failed)
+    one_node = len({history.node_of[rank] for rank in survivors}) == 1
+    is_last = len(survivors) == 1 or (one_node and bool(_crashed_nodes(history, pool, victims)))
+    return is_last and _are_two_deaths(history, pool, victims)
+
+
+def _leave_no_spare(history: History, pool: Pool, victims: set[int]) -> bool:
+    """Two died with one task. A node was among them, and one more crash could lose data."""
+    survivors = set(history.ranks) - set(pool.end.failed)
+    if not _are_two_deaths(history, pool, victims) or not _crashed_nodes(history, pool, victims):
         return False
     warned = (call for call in history.calls if call.status == "UNPROTECTED")
     if any(pool.begin.start < call.end and call.start < pool.end.end for call in warned):

@@ -4,6 +4,7 @@
 
 #include "rest.h"
 #include "signals.h"
+#include "watch_permit.h"
 
 namespace check {
 namespace {
@@ -195,7 +196,9 @@ void Pools::run_one(std::size_t pace_us) {
   const auto plot_of = [&](std::uint64_t roll) { return kPlots[std::min<std::uint64_t>(6, (roll >> 16) % 10)]; };
   plot_ = plot_of(dice);
   const bool leaves = plot_ == Plot::one_leaves && static_cast<int>((dice >> 32) % ferry_size()) == ferry_rank();
-  watched_ = watches_all_ || plot_ == Plot::watched;
+  std::optional<WatchPermit> permit;
+  if (!watches_all_ && plot_ == Plot::watched) permit.emplace(only_sums_.parent_path(), pool_);
+  watched_ = watches_all_ || (permit && permit->is_granted());
   let_waits_spare_pool(watched_ || plot_of(mix(mix(seed_) + pool_ + 1)) == Plot::watched);
   stray_task_ = watches_all_ && mix(dice) % 12 == 0 ? (mix(dice) >> 8) % (count + 1) : -1;
   std::optional<Rest> rest;

@@ -1,8 +1,10 @@
 """What every fault shares: the list of faults, who is still alive, and waiting for the job to recover."""
 
+import fcntl
 import json
 import random
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
@@ -50,6 +52,21 @@ class Nemesis:
         yield lambda: self.log(struck=number)
         del self.in_force[number]
         self.log(healed=number)
+
+    @contextmanager
+    def between_watched_pools(self) -> Iterator[None]:
+        """Waits for the end of one that is open. Pools that begin meanwhile are unwatched (client/watch_permit.h)."""
+        with (self.cluster.directory / "all-are-heard").open("a") as lock:
+
+            def is_taken() -> bool:
+                try:
+                    fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                except BlockingIOError:
+                    return False
+                return True
+
+            self.expect("a watched pool to end", is_taken)
+            yield
 
     @property
     def survivors(self) -> list[int]:

@@ -210,10 +210,16 @@ class Pools(Story):
         self.end("TASK", failed=[0, 2])
         self.breaks("task-error")
 
-    def test_nor_deaths_under_different_tasks(self):
+    def test_deaths_under_different_tasks_count_if_they_leave_one_rank(self):
         for node in 0, 1, 3:
             self.crash(node, 3)
         self.end("TASK", failed=[0, 1, 3])
+        self.breaks()
+
+    def test_but_not_if_they_leave_two(self):
+        for node in 0, 1:
+            self.crash(node, 3)
+        self.end("TASK", failed=[0, 1])
         self.breaks("task-error")
 
     def test_a_loss_that_it_tells_at_its_end_excuses_no_earlier_flush(self):
@@ -238,11 +244,11 @@ class Pools(Story):
         self.breaks("silent-loss")
 
     def test_three_failed_ranks_are_three_runs_only_if_they_may_have_had_one_task(self):
-        for node in (0, 1, 2):
+        for node in (0, 2, 3):
             self.crash(node, 3)
-        self.collective(10, index=1, name="tasks_end", pool=1, status="TASK", failed=[0, 1, 2])
+        self.collective(10, index=1, name="tasks_end", pool=1, status="TASK", failed=[0, 2, 3])
         self.breaks("task-error")
-        for rank in (1, 2):
+        for rank in (2, 3):
             self.call(rank, "tasks_next", 2.5, None, pool=1, thread=0)
         self.breaks()
 

@@ -63,6 +63,9 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Launchers stayed with a member of etcd that slowed down by degrees](slowing_member_of_etcd_expels_healthy_machines.md)
 - [Behind a proxy, launchers kept a token from a restored etcd's future](restored_etcd_behind_proxy_keeps_old_token.md)
 - [A login waited a minute for a hung member behind a shared address](login_waits_a_minute_for_hung_member.md)
+- [A late stop of one pool ended the next](late_stop_ends_next_pool.md)
+- [Several bad tasks ended a job, and a give-back counted as a death](several_bad_tasks_end_job.md)
+- [A cut of all nodes ended watched ranks, and the job's memory](blackout_ends_watched_job.md)
 - [A late answer of etcd started a storm among launchers](late_etcd_starts_storm.md)
 - [A launcher that had never lost etcd was held by the doubts of others](canvass_of_others_holds_launcher.md)
 - [An etcd whose every answer took 2 s allowed no failover](slow_etcd_stops_failover.md)

@@ -84,6 +84,47 @@ TEST(Blame, ATaskThatWasAtTwoDeathsIsKeptFromTheLastRankOnly) {
     }
 }
 
+// The last ask only once they can take the mutexes of the dead, and so know of both deaths. Many new tasks are left.
+TEST(Blame, TheLastRankOrNodeTakesNoNewTaskAfterTwoDeaths) {
+  for (const int ranks_per_node : {1, 2}) {
+    Job job({3, ranks_per_node, {}});
+    const ferry_segment mutexes = job.allocate(24);
+    begin_unwatched(job, job.allocate(8), 100);
+    for (const size_t node : {1, 2}) {
+      const ferry_address mutex = {mutexes, 0, 8 * node};
+      job.on(node * ranks_per_node, [=] {
+        EXPECT_TRUE(next());
+        EXPECT_TRUE(is_done(patiently([=] { return ferry_lock(mutex); })));
+      });
+      ranks_per_node == 1 ? job.crash_rank(node) : job.crash_node(node);
+      job.on(0, [=] { EXPECT_TRUE(is_done(patiently([=] { return ferry_lock(mutex); }))); });
+      job.await_mirrors();
+    }
+    job.on_all([] {
+      EXPECT_STATUS(ask(), FERRY_ERR_TASK);
+      EXPECT_STATUS(end(), FERRY_ERR_TASK);
+      EXPECT_THAT(ferry_last_error(), testing::HasSubstr("at two deaths"));
+    });
+  }
+}
+
+// Each of the two that are left could take one, and both would die.
+TEST(Blame, OneRankIsKeptBackFromTasksThatWereAtDeaths) {
+  Job job({4, 1, {}});
+  begin(job, job.allocate(8), 2);
+  for (const int rank : {0, 1}) {
+    job.on(rank, [] { EXPECT_TRUE(next()); });
+    job.crash_rank(rank);
+  }
+  job.start(3, [] {
+    EXPECT_STATUS(ask(), FERRY_ERR_TASK);
+    EXPECT_STATUS(end(), FERRY_ERR_TASK);
+  });
+  job.on(2, [] { EXPECT_TRUE(next()); });
+  job.crash_rank(2);
+  job.finish(3);
+}
+
 TEST(Blame, TheLastNodeMayLoseAThirdRankIfItHasAFourth) {
   Job job({1, 4, {}});
   OneTask one(job);

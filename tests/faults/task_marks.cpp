@@ -147,11 +147,12 @@ TEST(AMarkedRankThatCannotReachItsPool, IsForgivenByTheEventLogTooIfItIsUnwatche
   });
 }
 
-// With only FERRY_TIMEOUT set, the error comes though nobody hears. Its agent, or else its launcher, passes the note on.
+// With only FERRY_TIMEOUT set, the error comes though nobody hears. Its agent, or else its launcher, passes the note
+// on.
 TEST(AMarkedRankThatNobodyHears, FailsItsPoolByItsLastWord) {
   for (const auto crash : {&Job::crash_rank, &Job::crash_agent, &Job::crash_node})
     for (const bool has_failed : {true, false}) {
-      Job job({4, 1, {"FERRY_LEASE=1s", "FERRY_EXPEL=1h", "FERRY_TIMEOUT=1min"}});
+      Job job({4, 1, {"FERRY_EXPEL=1h", "FERRY_TIMEOUT=1min", "env", "--unset=FERRY_GIVE_UP"}});
       const ferry_address sum = {job.allocate(8), 0, 0};
       begin(job, sum.segment);
       job.on(2, [] { EXPECT_TRUE(next()); });

@@ -37,7 +37,7 @@ with ferry.session():
         time.sleep(0.001)
     try:
         for task in pool:
-            total[:] += 1
+            total.accumulate(slice(None), [1.0])
             if sys.argv[1:]:
                 ctypes.CDLL(ferry._c.lib._name).ferry_flush(ferry.rank())
             if ferry.rank() == 2:
@@ -84,7 +84,7 @@ END
 compile loop
 read -ra flags < <(pkg-config --cflags --libs ferry-fortran)
 gfortran fortran_loop.f90 "${flags[@]}" -o fortran_loop || broken "no Fortran"
-find_python
+find_python numpy
 machines 3
 start_etcd data
 export FERRY_TIMEOUT=30s FERRY_EXPEL=10min
@@ -111,7 +111,7 @@ expect() {
     says 90 "$m" '^the end says' || fail "the pool has not ended: $*"
     grep -q "^the end says: .*$1" "log$m" || fail "the end was to say: $*"
   done
-  for m in 0 1 2; do signal_machine KILL "$m"; done
+  for m in 0 1 2; do signal_machine KILL "$m" || true; done
 }
 jobs=0
 expect "node 2 has vanished" ./loop

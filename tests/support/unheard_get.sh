@@ -19,23 +19,6 @@ begin_with_stopped_agents() {
   touch paused
 }
 
-# It needs word_job.sh.
-begin_with_blackout() {
-  compile unheard_get
-  machines 2
-  start_etcd data
-  disown "$etcd"
-  for m in 0 1; do
-    ip netns exec "m$m" timeout -s KILL 200 \
-      ferry run --job job --machine "$m" --machines 2 "${store[@]}" --interface eth0 --survive -- ./unheard_get &>>log </dev/null &
-  done
-  await_tasks
-  for m in 0 1; do ip link set "port$m" nomaster; done
-  touch paused
-}
-
-end_blackout() { for m in 0 1; do ip link set "port$m" master hub; done; }
-
 expect_errors_meanwhile() {
   await 60 "(( \$(grep -c '^the get gave FERRY_ERR_UNREACHABLE' log) == 2 ))" || fail "the gets outlast their timeout"
 }

@@ -164,6 +164,12 @@ NEVER_DRAWN += [stale.echo_into_cut, stale.hold_packets, stale.restore_old_etcd,
 NEVER_DRAWN += [aimed.death_after_parking]
 NEVER_DRAWN += [uneven.saves_beside_eviction, uneven.drains_beside_eviction, uneven.pools_beside_eviction]
 UNEVEN = [uneven.trouble_with_uneven_links, uneven.trouble_with_starved_machine, uneven.trouble_with_slow_link]
+# In these every rank that runs has an agent that can reach the store, unless the job keeps its own log.
+KEEP_RANKS_HEARD = {passing.reset_connections, passing.pause_node, passing.pause_rank, passing.pause_machine}
+KEEP_RANKS_HEARD |= {deaths.kill_rank, deaths.kill_agent, deaths.kill_node, deaths.kill_machine, deaths.kill_two_nodes}
+KEEP_RANKS_HEARD |= {deaths.kill_process_group, deaths.kill_node_during_resets, deaths.expel_by_pause}
+KEEP_RANKS_HEARD |= {aimed.kill_in_phase, aimed.pause_in_phase, aimed.kill_in_access, aimed.trouble_in_save}
+KEEP_RANKS_HEARD |= {aimed.pause_in_pool, aimed.trouble_in_pool, aimed.deaths_in_pool, aimed.moves_under_task}
 BY_NAME = {
     fault.__name__: fault
     for faults in (ANYWHERE, ON_MACHINES, WITH_WRAPPED_RANKS, WITH_LONG_ACCESSES, WITH_BULK, WITH_LITTLE_MEMORY)

@@ -36,6 +36,8 @@ struct Client {
   ParkedTerms parked_terms;  // Only an heir has any.
   Watch watch;
   std::optional<Pool> pool;
+  std::atomic<std::uint64_t> open_pool = 0;  // Its id. It is set once `pool` is whole, and cleared before that goes.
+  std::shared_mutex pool_in_use;             // Shared by the calls that any thread may make while another ends it.
 
   Status check_rank(int rank) const {
     if (std::uint32_t(rank) < attachment.ranks()) return FERRY_OK;

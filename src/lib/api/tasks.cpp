@@ -129,6 +129,7 @@ void enter_pool(Client& client, Pool::Plan plan, Meetings::Room room) {
   client.pool.emplace(client.attachment, client.rma, client.history, client.entrance, client.watch, std::move(plan),
                       std::move(room));
   client.watch.begin();
+  client.open_pool = raw(client.pool->plan().id);
 }
 
 // Only what comes before the first round needs the heap. So the pool's meetings and its end are never refused for that.
@@ -216,6 +217,8 @@ Status end_pool(Client& client, Rounds& rounds) {
   for (const Segment* output : plan.outputs) warn_of_lost_parts(client, rounds, *output);
   if (const Status status = destroy(client, rounds, *plan.hidden)) return status;
   for (Segment* output : plan.outputs) output->in_pool = false;
+  client.open_pool = 0;
+  const std::lock_guard lock(client.pool_in_use);
   client.pool.reset();
   client.watch.end();
   if (verdict.status == FERRY_ERR_LOST || (verdict.status != FERRY_OK && rounds.warning() != FERRY_ERR_LOST))
@@ -223,14 +226,19 @@ Status end_pool(Client& client, Rounds& rounds) {
   return FERRY_OK;
 }
 
-// Runs body(Client&, Pool&).
+Status check_handle(const Client& client, ferry_tasks handle) {
+  return require(handle.id != 0 && handle.id == client.open_pool, "the pool has ended, or never began");
+}
+
+// Runs body(Pool&), and keeps the pool from ending meanwhile. Late callers take no lock, so they cannot starve the end.
 template <class Body>
 Status with_pool(const char* call, ferry_tasks handle, Body body) {
   return outlasting_timeouts(call, [&](Client& client) {
-    const bool is_open = client.pool && raw(client.pool->plan().id) == handle.id;
-    if (const Status status = require(is_open, "the pool has ended, or never began")) return status;
+    if (const Status status = check_handle(client, handle)) return status;
+    const std::shared_lock lock(client.pool_in_use);
+    if (const Status status = check_handle(client, handle)) return status;
     Deadline::announce_delays();
-    return body(client, *client.pool);
+    return body(*client.pool);
   });
 }
 
@@ -272,7 +280,7 @@ ferry_status ferry_tasks_begin(int64_t count, const ferry_segment* outputs, int 
 ferry_status ferry_tasks_next(ferry_tasks pool, int64_t* task) {
   if (task != nullptr) *task = -1;
   Profile::turn_to_task(-1);
-  const Status status = with_pool(__func__, pool, [&](Client&, Pool& open) {
+  const Status status = with_pool(__func__, pool, [&](Pool& open) {
     const AmongRanks among_ranks;
     return task != nullptr ? open.next(*task) : require(false, "the pointer to the task is null");
   });
@@ -282,11 +290,11 @@ ferry_status ferry_tasks_next(ferry_tasks pool, int64_t* task) {
 }
 
 ferry_status ferry_tasks_unwatch(ferry_tasks pool) {
-  return with_pool(__func__, pool, [](Client&, Pool& open) { return open.unwatch(); });
+  return with_pool(__func__, pool, [](Pool& open) { return open.unwatch(); });
 }
 
 ferry_status ferry_tasks_run_ahead(ferry_tasks pool, int depth) {
-  return with_pool(__func__, pool, [depth](Client&, Pool& open) {
+  return with_pool(__func__, pool, [depth](Pool& open) {
     if (const Status status = require(depth >= 0 && depth <= int(Pool::kMostOpen), "the depth is 0 to 1024 tasks"))
       return status;
     open.run_ahead(depth);
@@ -295,18 +303,18 @@ ferry_status ferry_tasks_run_ahead(ferry_tasks pool, int depth) {
 }
 
 ferry_status ferry_tasks_give_back(ferry_tasks pool) {
-  return with_pool(__func__, pool, [](Client&, Pool& open) { return open.give_back(); });
+  return with_pool(__func__, pool, [](Pool& open) { return open.give_back(); });
 }
 
 ferry_status ferry_tasks_stop(ferry_tasks pool) {
-  return with_pool(__func__, pool, [](Client&, Pool& open) {
+  return with_pool(__func__, pool, [](Pool& open) {
     open.stop();
     return FERRY_OK;
   });
 }
 
 ferry_status ferry_tasks_progress(ferry_tasks pool, ferry_tasks_report* report) {
-  return with_pool(__func__, pool, [&](Client&, Pool& open) {
+  return with_pool(__func__, pool, [&](Pool& open) {
     if (const Status status = require(report && report->size >= sizeof(size_t), "report->size is not set"))
       return status;
     ferry_tasks_report all = open.report();
@@ -318,7 +326,10 @@ ferry_status ferry_tasks_progress(ferry_tasks pool, ferry_tasks_report* report) 
 
 ferry_status ferry_tasks_end(ferry_tasks pool) {
   Profile::turn_to_task(-1);
-  return with_pool(__func__, pool, [](Client& client, Pool& open) {
+  return outlasting_timeouts(__func__, [&](Client& client) {
+    if (const Status status = check_handle(client, pool)) return status;
+    Deadline::announce_delays();
+    Pool& open = *client.pool;
     const AmongRanks among_ranks;
     if (const Status status = open.leave()) return status;
     for (const Segment* output : open.plan().outputs)

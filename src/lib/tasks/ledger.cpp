@@ -216,6 +216,18 @@ Status Ledger::read(std::uint64_t first, std::span<HeldTask> cells) {
   return FERRY_OK;
 }
 
+Status Ledger::count_victims(const Head& head, std::uint64_t count, bool& has_waited, Victims& victims) {
+  Status status = FERRY_OK;
+  holds_despite_warnings(attachment_, has_waited, [&] {
+    victims = {};
+    status = for_each_cell(head, [&](const HeldTask& held) {
+      if (held.value.holds_task(count) && !held.value.is_finished) held.runners.add_victims(attachment_, victims);
+    });
+    return status == FERRY_OK && victims.leave_only_the_last(attachment_);
+  });
+  return status;
+}
+
 bool Ledger::lacks_last_word(Rank rank, const Standing& standing) const {
   const RankEntry& entry = attachment_.memory().entry(rank);
   return standing.pledge != 0 && entry.ended >= standing.pledge && (entry.heard & life_bit(standing.pledge - 1)) == 0;

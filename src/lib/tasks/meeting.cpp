@@ -19,6 +19,7 @@ struct Meetings::Survey {
   std::uint64_t inexact = false, has_met_loss = false;
   std::uint64_t mark = 0, vanished = 0;  // As in Ledger::read_standings.
   Cell hopeless;  // A task that will not be run again, if there is one.
+  std::uint64_t has_several_victims = false, has_lost_node = false, spares_the_last = false;  // As in Victims.
   std::uint64_t listed = 0;
   HeldTask orphans[kOrphansAtOnce] = {};
 };
@@ -49,7 +50,8 @@ Status Meetings::meet(Rounds& rounds, const Report& mine, std::span<const HeldTa
   if (survey.has_met_loss) rounds.warn(FERRY_ERR_LOST);
   mark = std::max(mark, survey.mark);
   claimed_ = std::min(count_, std::max(claimed, survey.counter));
-  const std::uint64_t volunteers = survey.listed > 0 ? volunteers_below(attachment_.ranks()) : 0;
+  if (survey.has_several_victims) keep_one_back(survey.has_lost_node);
+  const std::uint64_t volunteers = survey.listed > 0 && !survey.spares_the_last ? volunteers_below(attachment_.ranks()) : 0;
   if (mark != 0 || survey.vanished != 0 || volunteers == 0) {
     verdict_ = mark != 0 ? blame_mark(mark, mine) : judge(survey, (rounds.flags & kSomeStopped) != 0);
     return FERRY_OK;
@@ -59,7 +61,7 @@ Status Meetings::meet(Rounds& rounds, const Report& mine, std::span<const HeldTa
   shared_out_ += survey.listed;
   const std::uint64_t my_place = volunteers_below(raw(attachment_.rank()));
   room_.share.clear();
-  for (std::size_t i = 0; i < survey.listed && mine.willing; ++i)
+  for (std::size_t i = 0; i < survey.listed && is_volunteer(raw(attachment_.rank())); ++i)
     if (i * volunteers / survey.listed == my_place) room_.share.push_back(survey.orphans[i]);
   share = room_.share;
   return FERRY_OK;
@@ -99,20 +101,40 @@ std::optional<Rank> Meetings::last_volunteer() const {
   return std::nullopt;
 }
 
+// Or tasks that kill might take all that are left at once.
+void Meetings::keep_one_back(bool whole_node) {
+  const std::optional<Rank> last = last_volunteer();
+  const auto is_kept = [&](std::uint32_t rank) {
+    const NodeMemory& memory = attachment_.memory();
+    return whole_node ? memory.entry(Rank{rank}).home == memory.entry(*last).home : Rank{rank} == last;
+  };
+  bool has_others = false;
+  for (std::uint32_t rank = 0; rank < attachment_.ranks(); ++rank) has_others |= is_volunteer(rank) && !is_kept(rank);
+  for (std::uint32_t rank = 0; rank < attachment_.ranks() && has_others; ++rank)
+    if (is_kept(rank)) room_.words[sizeof(Survey) / 8 + rank / 64] &= ~(std::uint64_t{1} << rank % 64);
+}
+
 Status Meetings::read_orphans(Survey& survey) {
   Ledger::Head head;
   Status status = ledger_.read(head);
   bool has_waited = false;
+  Victims victims;
   const auto consider = [&](const HeldTask& held) {
     if (!held.value.holds_task(count_)) return;
+    if (!held.value.is_finished) held.runners.add_victims(attachment_, victims);
     if (!can_repeat_ || held.value.fails_pool() || held.runners.condemn(attachment_, has_waited))
       survey.hopeless = held.value;
     else if (survey.listed < kOrphansAtOnce)
       survey.orphans[survey.listed++] = held;
   };
   if (status == FERRY_OK) status = ledger_.for_each_cell(head, consider);
+  if (status == FERRY_OK && victims.leave_only_the_last(attachment_))
+    status = ledger_.count_victims(head, count_, has_waited, victims);
   if (status == FERRY_OK) status = ledger_.read_standings(survey.mark, survey.vanished);
   if (status == FERRY_ERR_EXPELLED) return status;
+  survey.has_several_victims = victims.are_several();
+  survey.has_lost_node = victims.has_node();
+  survey.spares_the_last = victims.leave_only_the_last(attachment_);
   survey.counter = head.counter;
   survey.inexact = head.inexact;
   survey.has_met_loss = head.has_met_loss;
@@ -159,6 +181,10 @@ Meetings::Verdict Meetings::judge(const Survey& survey, bool any_stopped) const 
                  "was begun 3 times or more and never finished, or was at two deaths and the job cannot afford a "
                  "third; it may be what kills its ranks or nodes");
   }
+  if (survey.spares_the_last)
+    return blame(survey.orphans[0].value.task(),
+                 "and other unfinished tasks were at two deaths, and the job cannot afford a third; they may be what "
+                 "kills their ranks or nodes");
   if (survey.listed > 0)
     return blame(survey.orphans[0].value.task(), "was left unfinished, and every rank has left the loop");
   if (claimed_ < count_ && !any_stopped)

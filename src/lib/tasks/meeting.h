@@ -58,10 +58,11 @@ class Meetings {
  private:
   struct Survey;
   Status take_survey(Rounds& rounds, bool willing, Survey& survey);
-  // These three are of the last survey.
+  // These four are of the last survey.
   bool is_volunteer(std::uint32_t rank) const;
   std::uint64_t volunteers_below(std::uint32_t rank) const;
   std::optional<Rank> last_volunteer() const;
+  void keep_one_back(bool whole_node);
   Status read_orphans(Survey& survey);
   Verdict blame_mark(std::uint64_t mark, const Report& mine) const;
   Verdict blame_silence(Rank rank) const;

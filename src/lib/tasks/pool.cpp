@@ -141,7 +141,7 @@ Status Pool::record_difference(Worker& me) {
 }
 
 Status Pool::next(std::int64_t& task) {
-  if (is_marked()) give_back();
+  if (is_marked()) drop_task();
   Worker* me = find_worker();
   do {
     if (me == nullptr) {
@@ -151,7 +151,7 @@ Status Pool::next(std::int64_t& task) {
     }
     if (const Status status = advance(*find_worker())) {
       // Any other error ends the thread's loop, and nobody must wait for it.
-      if (status != FERRY_ERR_TIMEOUT && status != FERRY_ERR_UNREACHABLE) give_back();
+      if (status != FERRY_ERR_TIMEOUT && status != FERRY_ERR_UNREACHABLE) drop_task();
       return status;
     }
     me = find_worker();
@@ -208,6 +208,8 @@ Status Pool::enrol(Worker& me) {
 // The claim is durable when it returns, so no receipt of the new task can replace one that may yet be needed.
 Status Pool::claim(Worker& me) {
   if (me.pending.request == RequestId::none && resting_.is_due()) return step_back(me);
+  if (const Status status = me.pending.request == RequestId::none ? weigh_deaths() : FERRY_OK) return status;
+  if (me.pending.request == RequestId::none && spares_itself_) return step_back(me);
   if (const Runners alone = Runners::only(attachment_); me.held.runners != alone) {
     if (const Status status = ledger_.record_runners(me.held.cell, alone)) return status;
     me.held.runners = alone;
@@ -229,6 +231,23 @@ Status Pool::claim(Worker& me) {
     resting_.on_last_claim();
     retire(me);
   }
+  return FERRY_OK;
+}
+
+// The last rank or node takes no new task either, once others have died in theirs. The meeting then ends the pool.
+Status Pool::weigh_deaths() {
+  if (attachment_.memory().header().failures == plan_.failures_before_claims) return FERRY_OK;
+  const std::uint32_t living = Victims::ranks_on_last_node(attachment_);
+  if (living != 0 && living != living_when_weighed_) {
+    Ledger::Head head;
+    Victims victims;
+    bool has_waited = false;
+    Status status = ledger_.read(head);
+    if (status == FERRY_OK) status = ledger_.count_victims(head, plan_.count, has_waited, victims);
+    if (status != FERRY_OK) return status == FERRY_ERR_LOST ? FERRY_OK : status;
+    if (victims.leave_only_the_last(attachment_)) spares_itself_ = true;
+  }
+  living_when_weighed_ = living;
   return FERRY_OK;
 }
 
@@ -347,17 +366,33 @@ Status Pool::release(Worker& me) {
   return FERRY_OK;
 }
 
+// It waits only briefly for the ledger. Should this rank die before that has heard, the run counts as a death.
 Status Pool::give_back() {
   const std::lock_guard lock(mutex_);
-  if (Worker* me = find_worker()) give_back(*me);
+  Worker* me = find_worker();
+  if (me == nullptr) return FERRY_OK;
+  if (me->step == Worker::running) try {
+      Deadline::cut_short(time_to_answer(attachment_.settings()));
+      me->held.runners = me->held.runners.given_back();
+      if (record_given_back(me->held) == FERRY_OK) (void)ledger_.store(me->held.cell, me->held.value, me->pending);
+      explain(FERRY_OK, "");
+    } catch (const std::bad_alloc&) {
+      // The next meeting records it.
+    }
+  give_back(*me);
   return FERRY_OK;
+}
+
+void Pool::drop_task() {
+  const std::lock_guard lock(mutex_);
+  if (Worker* me = find_worker()) give_back(*me);
 }
 
 // The cell is left as a failed rank would leave it. The fence that a meeting begins with completes whatever is under
 // way.
 void Pool::give_back(Worker& me) {
   try {
-    if (me.step == Worker::running) given_back_.push_back(me.held);
+    if (me.step == Worker::running) given_back_.push_back({me.held.cell, me.held.runners.given_back(), me.held.value});
   } catch (const std::bad_alloc&) {
     // A meeting finds it all the same.
   }
@@ -367,15 +402,14 @@ void Pool::give_back(Worker& me) {
   retire(me);
 }
 
-// The store returns only once it is durable. A ledger that is lost fails the pool anyway.
+// Both apply before the next meeting's survey. A ledger that is lost fails the pool anyway.
 Status Pool::record_given_back(const HeldTask& held) try {
-  if (!held.value.differs) return FERRY_OK;
-  Resumable swap;
-  const Status status = ledger_.store(held.cell, held.value, swap);
-  rma_.requests.abandon(swap.request);
-  return status == FERRY_ERR_LOST ? FERRY_OK : status;
+  Status status = held.value.differs ? ledger_.record(held.cell, held.value) : FERRY_OK;
+  if (status == FERRY_OK) status = ledger_.record_runners(held.cell, held.runners);
+  if (status == FERRY_ERR_UNREACHABLE) return explain(FERRY_ERR_TIMEOUT, "the pool's counter does not answer");
+  return status == FERRY_ERR_TIMEOUT || status == FERRY_ERR_EXPELLED ? status : FERRY_OK;
 } catch (const std::bad_alloc&) {
-  return explain(FERRY_ERR_UNREACHABLE, "no heap is left");
+  return FERRY_OK;  // A meeting is never refused for lack of heap.
 }
 
 void Pool::retire(Worker& me) {

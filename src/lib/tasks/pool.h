@@ -132,6 +132,7 @@ class Pool {
   Status advance(Worker& me);
   Status enrol(Worker& me);
   Status claim(Worker& me);
+  Status weigh_deaths();
   Status step_back(Worker& me);
   Status judge(Worker& me);
   Status gather(Worker& me);
@@ -140,6 +141,7 @@ class Pool {
   Status release(Worker& me);
   void start_attempt(Worker& me, Counted counted, Cover cover);
   Status keep_warnings(Status fenced);
+  void drop_task();  // As give_back, but it leaves the record to the next meeting.
   Status record_given_back(const HeldTask& held);
   // These are in pool_ahead.cpp.
   Status leave_open(Worker& me);
@@ -155,7 +157,7 @@ class Pool {
   Status rest(std::unique_lock<std::mutex>& lock);
   Status await_work(std::unique_lock<std::mutex>& lock);
   Status meet(std::unique_lock<std::mutex>& lock);
-  bool may_claim() const { return !stopped_ && !came_late_ && !leaving_ && claimed_ < plan_.count; }
+  bool may_claim() const { return !stopped_ && !spares_itself_ && !came_late_ && !leaving_ && claimed_ < plan_.count; }
   bool has_idle_cell() const { return !given_back_.empty() || !spare_.empty() || !left_open_.is_empty(); }
 
   const Attachment& attachment_;
@@ -168,6 +170,8 @@ class Pool {
 
   Resting resting_{attachment_};
   std::atomic<std::uint32_t> depth_ = 0;
+  std::atomic<std::uint32_t> living_when_weighed_ = 0;
+  std::atomic<bool> spares_itself_ = false;
   bool may_park_ = false;
 
   std::mutex mutex_;  // Guards all that follows.

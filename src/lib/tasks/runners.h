@@ -10,7 +10,7 @@
 #include <thread>
 
 #include "base/debug/plant.h"
-#include "lib/node/attachment.h"
+#include "lib/tasks/victims.h"
 
 namespace ferry {
 
@@ -18,6 +18,13 @@ namespace ferry {
 inline constexpr std::uint32_t kMostAttempts = 3;
 // Nodes also vanish by themselves, so a task gets this many runs in all, as long as the job can afford to lose them.
 inline constexpr std::uint32_t kMostUnexcusedRuns = 6;
+
+// Before it says yes, it gives a warning the time to arrive, unless the caller `has_waited` for one already.
+bool holds_despite_warnings(const Attachment& judge, bool& has_waited, auto charge) {
+  if (charge() && !std::exchange(has_waited, true))
+    std::this_thread::sleep_for(std::min<Duration>(judge.settings().lease, 1s));
+  return charge();
+}
 
 class Runners {
  public:
@@ -41,26 +48,37 @@ class Runners {
     next.runs_[0] = {raw(me.rank()) + 1, node_of(me, me.rank()).stay % kStays};
     std::uint32_t kept = 1;
     for (Run run : runs_) {
-      run.is_outlived |= run == next.runs_[0];
+      run.is_outlived |= run.rank_after == next.runs_[0].rank_after && run.stay == next.runs_[0].stay;
       if (kept < kMostUnexcusedRuns && end_of(me, run, std::span(next.runs_).first(kept)) != End::excused)
         next.runs_[kept++] = run;
     }
     return next;
   }
-  // Before it says yes, it gives a warning the time to arrive, unless the caller `has_waited` for one already.
+  Runners given_back() const {
+    Runners next = *this;
+    next.runs_[0].was_given_back = true;
+    return next;
+  }
   bool condemn(const Attachment& judge, bool& has_waited) const {
-    if (are_too_many(judge) && !std::exchange(has_waited, true))
-      std::this_thread::sleep_for(std::min<Duration>(judge.settings().lease, 1s));
-    return are_too_many(judge);
+    return holds_despite_warnings(judge, has_waited, [&] { return are_too_many(judge); });
+  }
+  void add_victims(const Attachment& judge, Victims& victims) const {
+    for (std::size_t i = 0; i < runs_.size(); ++i) {
+      const End end = runs_[i].was_given_back ? End::excused : end_of(judge, runs_[i], std::span(runs_).first(i));
+      const Rank rank{runs_[i].rank_after - 1U};
+      if (end == End::with_node) victims.add(node_of(judge, rank));
+      if (end == End::alone && Victims::is_gone(judge, rank)) victims.add(judge.memory().entry(rank));
+    }
   }
 
  private:
-  static constexpr int kStayBits = 10;
+  static constexpr int kStayBits = 9;
   static constexpr std::uint32_t kStays = 1 << kStayBits;
   struct Run {
-    std::uint32_t rank_after : 31 - kStayBits;  // The rank plus one, or 0 if there is no such run.
+    std::uint32_t rank_after : 30 - kStayBits;  // The rank plus one, or 0 if there is no such run.
     std::uint32_t stay : kStayBits;             // Of its node, as the run began.
     std::uint32_t is_outlived : 1;              // Its rank took the task up again, so no warning had ended it.
+    std::uint32_t was_given_back : 1;           // So it was at no death.
     bool operator==(const Run&) const = default;
   };
   enum class End : std::uint8_t { excused, alone, with_node };
@@ -79,31 +97,18 @@ class Runners {
     const bool has_stayed = later.size() >= 2 && std::ranges::all_of(later.last(2), is_here);
     return was_warned || has_stayed ? End::excused : End::with_node;
   }
-  static bool is_gone(const Attachment& judge, Rank rank) { return judge.has_failed(rank, UINT32_MAX); }
-  static bool is_last_rank(const Attachment& judge) {
-    std::uint32_t living = 0;
-    for (std::uint32_t rank = 0; rank < judge.ranks() && living <= 1; ++rank) living += !is_gone(judge, Rank{rank});
-    return living <= 1;
-  }
-  // Two deaths may be accidents, but a pool that fails loses less than a job that does. One node or rank that keeps
-  // dying says nothing of the task. journal/bugs/task_ends_job_of_three_nodes.md has the reasoning.
   bool are_too_many(const Attachment& judge) const {
     std::uint32_t alone = 0, with_node = 0;
-    const void* last_victim = nullptr;  // The entry of a node or a rank.
-    bool has_two_victims = false;
     for (std::size_t i = 0; i < runs_.size(); ++i) {
       const End end = end_of(judge, runs_[i], std::span(runs_).first(i));
       alone += end == End::alone;
       with_node += end == End::with_node;
-      const Rank rank{runs_[i].rank_after - 1U};
-      if (end == End::excused || (end == End::alone && !is_gone(judge, rank))) continue;
-      const void* victim = &judge.memory().entry(rank);
-      if (end == End::with_node) victim = &node_of(judge, rank);
-      has_two_victims |= last_victim != nullptr && victim != last_victim;
-      last_victim = victim;
     }
     if (alone >= kMostAttempts || alone + with_node >= kMostUnexcusedRuns) return true;
-    return has_two_victims && (is_last_rank(judge) || (with_node > 0 && !judge.memory().header().can_spare_a_node));
+    Victims victims;
+    add_victims(judge, victims);
+    return victims.leave_only_the_last(judge) ||
+           (victims.are_several() && victims.has_node() && !judge.memory().header().can_spare_a_node);
   }
 
   std::array<Run, kMostUnexcusedRuns> runs_{};  // The latest first.

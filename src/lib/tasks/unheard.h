@@ -1,4 +1,5 @@
-// The end of a rank whose node is lost, so that its pool cannot hear of its failed call. The simulator has another, which returns.
+// The end of a rank whose node is lost, so that its pool cannot hear of its failed call. The simulator has another,
+// which returns.
 #pragma once
 
 namespace ferry {

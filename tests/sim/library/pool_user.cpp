@@ -24,12 +24,14 @@ bool has_overflowed(const PoolRecord& pool) {
 
 void PoolRecord::note_reserves(const View& view) {
   std::uint32_t living = 0;
+  std::set<NodeId> homes;
   bool has_spare_node = view.has_ranks_apart() && !view.is_log_exposed();
   for (Rank rank{0}; raw(rank) < view.layout().ranks(); rank = Rank{raw(rank) + 1})
-    living += view.failed_at(rank) == 0 ? 1 : 0;
+    if (view.failed_at(rank) == 0) ++living, homes.insert(view.layout().home(rank));
   for (const ShardId shard : view.shards())
     has_spare_node &= !view.placement(shard).is_unprotected() && !is_huddled(view, view.placement(shard));
   if (living <= 1) failures_with_one_rank = view.failures();
+  if (homes.size() <= 1) failures_with_one_node = view.failures();
   if (!has_spare_node) failures_without_spare_node = view.failures();
 }
 
@@ -135,21 +137,26 @@ bool PoolUser::may_leave_tasks_undone() const {
   });
 }
 
-// Two ranks that may have had the task have failed. Then only one was left, or else one of the two went with its node,
-// and the job could not spare another.
+// Two ranks that may have had unfinished tasks have failed. Then only one was left. Or else one of the two went with its
+// node, and only one node was left; or both may have had this task, and the job could not spare another node.
 bool PoolUser::may_spare_the_last(std::int64_t task) const {
-  const auto victims_by = [&](std::uint32_t failures) {
+  const auto victims_by = [&](std::uint32_t failures, bool of_any_task) {
     std::set<Rank> victims;
-    for (const Process& some : cluster_.processes)
-      if (cluster_.end_of(some) <= failures && (record_.asking.contains(&some) || record_.runs.contains({task, &some})))
-        victims.insert(some.rank);
+    for (const Process* asker : record_.asking)
+      if (cluster_.end_of(*asker) <= failures) victims.insert(asker->rank);
+    for (const auto& [begun, runner] : record_.runs)
+      if (cluster_.end_of(*runner) <= failures && (begun == task || (of_any_task && !record_.finished.contains(begun))))
+        victims.insert(runner->rank);
     return victims;
   };
-  if (victims_by(record_.failures_with_one_rank).size() >= 2) return true;
   const View& view = cluster_.view();
   const auto has_lost_node = [&](Rank rank) { return view.node(view.layout().home(rank)).failed_at != 0; };
-  const std::set<Rank> victims = victims_by(record_.failures_without_spare_node);
-  return victims.size() >= 2 && std::ranges::any_of(victims, has_lost_node);
+  const auto are_two_with_a_node = [&](const std::set<Rank>& victims) {
+    return victims.size() >= 2 && std::ranges::any_of(victims, has_lost_node);
+  };
+  return victims_by(record_.failures_with_one_rank, true).size() >= 2 ||
+         are_two_with_a_node(victims_by(record_.failures_with_one_node, true)) ||
+         are_two_with_a_node(victims_by(record_.failures_without_spare_node, false));
 }
 
 // ---- The program ----

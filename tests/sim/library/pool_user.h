@@ -29,7 +29,7 @@ struct PoolRecord {
   std::set<std::pair<std::int64_t, const Process*>> runs;  // Who has begun which task.
   std::multiset<const Process*> asking;  // Once for each ferry_tasks_next that may have taken a task and not given it.
   // View::failures when the job was last seen with only one rank, and such that one more crash could lose data.
-  std::uint32_t failures_with_one_rank = 0, failures_without_spare_node = 0;
+  std::uint32_t failures_with_one_rank = 0, failures_with_one_node = 0, failures_without_spare_node = 0;
 
   void note_reserves(const View& view);
 };

@@ -1,6 +1,6 @@
 #!/bin/bash
-# Rank 1 gives the only task back, and dies. The next rank dies in it. The pool fails, though the task was at only one death.
-# Cause: the ledger does not say how a run ended. With CONTROL=1 rank 1 dies without having had the task.
+# Rank 1 gives the only task back, and dies. The next rank dies in it. That is only one death, so the last rank finishes the pool.
+# With CONTROL=1 rank 1 dies without having had the task.
 # shellcheck source=tests/support/scene.sh
 source "$(dirname "$0")/../support/scene.sh"
 in_own_namespaces "$@"

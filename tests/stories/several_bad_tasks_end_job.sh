@@ -1,6 +1,5 @@
 #!/bin/bash
-# Two tasks each kill their rank. They end a job of three ranks, with all its memory.
-# Cause: deaths are counted for each task, and neither has been at two when the last rank takes it.
+# Two tasks each kill their rank. The last rank of three takes neither, so the job and its memory stay.
 # With CONTROL=1 only one task is bad.
 # shellcheck source=tests/support/scene.sh
 source "$(dirname "$0")/../support/scene.sh"
