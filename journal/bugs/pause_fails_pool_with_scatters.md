@@ -7,8 +7,9 @@
 **Cause.** A visitor, which is any task beyond the first 1,536 in hand, must wait for its earlier parts after every 256. If that times out, its accumulate is refused.
 A scatter is one accumulate for each rank, and took any refusal after the first for a lack of memory. Few fault tests had visitors, and none of those had a pause.
 
-**Fix.** The scatter is accepted, and gives `FERRY_ERR_TIMEOUT`. Its thread keeps the remaining shares, which are a private copy already, and adds them before the task's next accumulate or its end.
+**Fix.** The scatter is accepted, and gives `FERRY_ERR_TIMEOUT`. Its thread keeps the remaining shares, which are a private copy already, and adds them before the task's next accumulate, flush or end.
 Until it can, later accumulates are refused whole. Nobody can read an output meanwhile, and if the rank dies the task is unfinished, so another run adds them.
+At first a flush did not add them. But an heir may read what was fenced, so the thread's flushes now do. Those of other threads still do not.
 
 | Option that lost | Why |
 |---|---|

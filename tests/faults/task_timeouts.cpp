@@ -248,6 +248,7 @@ TEST(VisitingTask, HasAllOfAScatterAcceptedThatTimesOutHalfway) {
       ferry_status status;
       while ((status = scatter()) == FERRY_OK || status == FERRY_ERR_TIMEOUT) ++accepted;
       EXPECT_STATUS(status, FERRY_ERR_UNREACHABLE);
+      EXPECT_STATUS(ferry_flush(0), FERRY_ERR_TIMEOUT);
       return accepted;
     });
     job.resume(2);

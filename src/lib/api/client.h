@@ -75,6 +75,11 @@ struct Client {
     const Status status = explain(FERRY_ERR_STATE, "the segment takes only accumulates");
     return entrance.is_behind() ? entrance.turn_away(status) : status;
   }
+  Status before_flush() { return Pool::thread_has_rest() ? pool->add_rest_before_flush() : FERRY_OK; }
+  Status settle() {
+    const Status status = before_flush();
+    return status == FERRY_OK ? rma.flusher.settle() : status;
+  }
   // What a marked rank writes may be made of bytes that never came, and other ranks' tasks may read it.
   Status before_write() { return watch.failure() == FERRY_OK ? FERRY_OK : record_mark(); }
   [[gnu::cold, gnu::noinline]] Status record_mark() {

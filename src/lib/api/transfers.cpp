@@ -261,7 +261,7 @@ Status atomic(const char* call, Verb verb, ferry_address at, const ferry_type& t
     return issue_atomic(client, verb, at, type, operands, old, request, is_interrupted);
   };
   return issue_watched(call, issue, [&](Client& client) {
-    if (!is_interrupted) return client.rma.flusher.settle();
+    if (!is_interrupted) return client.settle();
     const Status status = client.rma.requests.wait(interrupted_atomic, Timeout::usual(client.attachment));
     if (status != FERRY_ERR_TIMEOUT) interrupted_atomic = {};
     return status;
@@ -514,6 +514,7 @@ ferry_status ferry_flush(int rank) {
   return await_watched(__func__, [&](Client& client) {
     if (const Status status = client.check_rank(rank)) return status;
     const Metered metered(CallKind::flush);
+    if (const Status status = client.before_flush()) return status;
     const Status status = client.rma.flusher.flush(Rank(rank));
     const std::optional<ShardId> shard = loss_for_flush(client, Rank(rank));
     if (!shard) return status;
@@ -525,6 +526,7 @@ ferry_status ferry_flush(int rank) {
 ferry_status ferry_fence() {
   return await_watched(__func__, [](Client& client) {
     const Metered metered(CallKind::flush);
+    if (const Status status = client.before_flush()) return status;
     return client.rma.flusher.flush(std::nullopt);
   });
 }

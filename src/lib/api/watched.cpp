@@ -140,7 +140,7 @@ int ferry_has_given_up() { return static_cast<int>(Deadline::last_delay() == Del
 void ferry_await_expulsions(int on) { awaits_expulsions = on != 0; }
 
 ferry_status ferry_settle() {
-  return in_job("a write", [](Client& client) { return client.rma.flusher.settle(); });
+  return in_job("a write", [](Client& client) { return client.settle(); });
 }
 
 void* ferry_unwatched(const char* name) {

@@ -61,7 +61,7 @@ Status issue_watched(const char* call, Issue issue, Await await, Repeats::Scope 
 // A write that has timed out is only waited for. This takes no warning from the next fence.
 template <class Issue>
 Status issue_watched(const char* call, Issue issue) {
-  return issue_watched(call, issue, [](Client& client) { return client.rma.flusher.settle(); });
+  return issue_watched(call, issue, [](Client& client) { return client.settle(); });
 }
 
 inline bool may_only_read() { return !is_failing && the_client != nullptr && the_client->attachment.may_only_read(); }

@@ -18,6 +18,7 @@ std::atomic<std::uint64_t> era;
 struct CurrentWorker {
   std::uint64_t era;
   void* worker;
+  bool has_rest;
 };
 [[gnu::tls_model("initial-exec")]] constinit thread_local CurrentWorker current_worker{};
 
@@ -116,6 +117,13 @@ Status Pool::add(Worker& me, PartialSums* sums, const Write& write, const Patch&
                  "task " + std::to_string(me.held.value.task()) + " adds to other places than when it was last run");
 }
 
+bool Pool::thread_has_rest() { return current_worker.has_rest && thread_has_task(); }
+
+void Pool::add_later(Scatter rest) {
+  find_worker()->rest.emplace(std::move(rest));
+  current_worker.has_rest = true;
+}
+
 Status Pool::add_rest(Worker& me) {
   if (!me.rest) return FERRY_OK;
   auto& [sorted, next, model, scale, sums] = *me.rest;
@@ -127,7 +135,18 @@ Status Pool::add_rest(Worker& me) {
     if (status == FERRY_ERR_TIMEOUT) status = FERRY_OK;
   }
   me.rest.reset();
+  current_worker.has_rest = false;
   return status;
+}
+
+// Any other error is for the pool's end to give.
+Status Pool::add_rest_before_flush() try {
+  Worker& me = *find_worker();
+  const Status status = add_rest(me);
+  if (status == FERRY_ERR_LOST) (void)keep_warnings(status);
+  return me.rest ? explain(FERRY_ERR_TIMEOUT, "the task's earlier writes are stuck") : FERRY_OK;
+} catch (const std::bad_alloc&) {
+  return explain(FERRY_ERR_TIMEOUT, "the rest of a scatter lacks memory");
 }
 
 // Before the program hears of it, since it may then exit. The next run would find this one's stray parts counted, and

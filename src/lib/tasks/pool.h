@@ -71,12 +71,14 @@ class Pool {
   const Plan& plan() const { return plan_; }
 
   static bool thread_has_task();
+  static bool thread_has_rest();  // See add_later.
   // These three are for the calling thread and its task. ferry.h says what they do.
   Status next(std::int64_t& task);
   Status give_back();
   Status accumulate(PartialSums* sums, const Write& write, const Patch& patch);
-  // These two are for a thread that has a task. It adds the rest before its next accumulate, or the task's end.
-  void add_later(Scatter rest) { find_worker()->rest.emplace(std::move(rest)); }
+  // These three are for a thread that has a task. It adds the rest before its next accumulate or flush.
+  Status add_rest_before_flush();
+  void add_later(Scatter rest);
   void spoil_run() { find_worker()->attempt->spoil(); }
 
   Status unwatch();
