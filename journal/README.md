@@ -163,6 +163,7 @@ A page tells what was known when it was written. [The architecture](../docs/inte
 | [slabs](slabs.md) | Making and freeing arrays of uneven sizes |
 | [calls-without-a-group](calls-without-a-group.md) | Whether a call of `libarmci` means the default group or the world |
 | [marks-on-mutexes](marks-on-mutexes.md) | How a waiter gets in behind a rank that locks again and again |
+| [listing-open-bugs](listing-open-bugs.md) | Open bugs that only the journal named, and those too heavy for a test |
 | [tamm](tamm.md) | TAMM on `libarmci`: what ComEx allows, Global Arrays by CMake, and times against MPI-PR |
 
 | Running and watching a job | |

@@ -40,7 +40,21 @@ that they did, and in `float32` ten times, since most passed at once. They still
 ferry itself, on one rank, gave LAPACK's values for 265 of these problems in either type, which was all that were tried.
 
 **What remains.** With five other seeds, 6 of 1,150 answers in `float32` were wrong. Each missed a state on a diagonal of 1,000 or more that lay lower by
-a ten-thousandth of the matrix's norm.
+a ten-thousandth of the matrix's norm. It is no fault of that type: with a diagonal of 5e12, doubles miss such a state too, and ferry itself did in 16 of 16 problems with k = 1.
+[An open test](../../tests/open/high_diagonal_hides_lowest_eigenvalue.sh) shows both.
+
+Somebody else then tried five more rules on the copy in NumPy. Each cell has 96 problems, with a gap of 500 to 900 roundings of the norm. In the *mixed* ones, half of the other levels lie about as high as that diagonal.
+
+| Rule | Wrong in `float32` | In `float64` | Mixed, `float32` | Products in `float32`, not mixed |
+|---|--:|--:|--:|--:|
+| As it is | 11 | 73 | 7 | 4,601 |
+| Two more spares | 26 | 91 | | 6,562 |
+| The last spare is hardly divided | 8 | 52 | | 4,708 |
+| One random vector leans to the high diagonal | 3 | 0 | 6 | 4,257 |
+| The last two together | 0 | 0 | 8 | 4,401 |
+| A second search, with the result as its guess | 1 | 0 | 0 | 11,015 |
+
+None was kept. Leaning only moves the blind spot. The second search is the best, but takes two to four times the products, and still missed one.
 
 **Test.** `test_no_excited_state_passes_for_the_lowest`, in `tests/bindings/linalg_test.py`.
 

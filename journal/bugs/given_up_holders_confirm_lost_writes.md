@@ -19,7 +19,7 @@ The earlier page argued that no protocol can do this. That holds only if the two
 | Confirm only under a lease from the log | Each long outage of the store would stop all fences |
 | Count the wait from the silence alone | A node may lose the store long after it has lost its peers |
 
-**What remains.** Such a node still answers its own ranks' gets. And it keeps its right if the part of the job that has the store is so small that it watches none of it, which takes more than eight nodes, and giving up seven eighths of them.
+**What remains.** Such a node still answers its own ranks' gets. And it keeps its right if the part of the job that has the store is so small that it watches none of it, which takes more than eight nodes, and giving up seven eighths of them. That second part [has been mended](given_up_holders_hear_only_each_other.md).
 
 **Test.** `stories.given_up_holders_confirm_lost_writes`.
 
