@@ -32,7 +32,7 @@ def carry(source, target, passed, carry=etcd_proxy.carry):
 etcd_proxy.carry = carry
 etcd_proxy.serve(lambda address: (bytes, without_refusals))
 END
-PYTHONPATH=$support "$python" proxy.py &>log-proxy &
+PYTHONPATH=${support:?} "${python:?}" proxy.py &>log-proxy &
 await 60 'ss -Hltn | grep -q :2000' || broken "the proxy does not start"
 (umask 077 && echo word >password)
 for m in 0 1; do

@@ -12,5 +12,5 @@ END
 compile answer
 label=(--label)
 ((!CONTROL)) || label=()
-timeout -s KILL 120 ferry run --nodes 1 "${label[@]}" -- ./answer >/dev/full 2>log </dev/null
-(($? != 0)) || fail "the answer is lost, and the status is 0"
+! timeout -s KILL 120 ferry run --nodes 1 "${label[@]}" -- ./answer >/dev/full 2>log </dev/null ||
+  fail "the answer is lost, and the status is 0"

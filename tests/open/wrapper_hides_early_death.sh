@@ -5,7 +5,7 @@
 # shellcheck source=tests/support/scene.sh
 source "$(dirname "$0")/../support/scene.sh"
 in_own_folder
-find_python
+find_python numpy
 cat >test.py <<'END'
 import os
 if os.environ["CONTROL"] == "1":
@@ -13,5 +13,5 @@ if os.environ["CONTROL"] == "1":
     ferry.init()
 os.kill(os.getpid(), 9)
 END
-timeout -s KILL 120 ferry run --nodes 1 --survive -- bash -c "$python test.py | cat" &>log </dev/null
-(($? != 0)) || fail "the rank was killed, and the status is 0"
+! timeout -s KILL 120 ferry run --nodes 1 --survive -- bash -c "$python test.py | cat" &>log </dev/null ||
+  fail "the rank was killed, and the status is 0"
