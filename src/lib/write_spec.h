@@ -82,18 +82,20 @@ inline Action describe_extreme(const Segment& segment, ferry_type type, ferry_re
 
 // As apply_row, with the same bits as if the terms had been scaled into a payload.
 inline bool apply_scaled_row(const Action& action, const Scale& scale, std::byte* to, const std::byte* from,
-                             std::size_t bytes, BeforeImage* before = nullptr) {
-  return scale ? add_scaled_elements(action, scale->data(), to, from, bytes, before)
-               : apply_row(action, to, from, bytes, before);
+                             std::size_t bytes, BeforeImage* before = nullptr, RoundingMarks* marks = nullptr) {
+  return scale ? add_scaled_elements(action, scale->data(), to, from, bytes, before, marks)
+               : apply_row(action, to, from, bytes, before, marks);
 }
 
 // The same for all rows of a Piece or a WholeVector, if the target's part is at `part`. Not for a fill.
 [[gnu::always_inline]] inline bool apply_piece(const Action& action, const Scale& scale, const auto& piece,
-                                               std::byte* part, BeforeImage* before = nullptr) {
+                                               std::byte* part, BeforeImage* before = nullptr,
+                                               RoundingMarks* marks = nullptr) {
   bool in_range = true;
   piece.for_each_series(part, [&](auto rows) {
-    in_range &= rows.count == 1 ? apply_scaled_row(action, scale, rows.exposed(0), rows.other(0), rows.bytes, before)
-                                : apply_rows(action, scale ? scale->data() : nullptr, rows, before);
+    in_range &= rows.count == 1
+                    ? apply_scaled_row(action, scale, rows.exposed(0), rows.other(0), rows.bytes, before, marks)
+                    : apply_rows(action, scale ? scale->data() : nullptr, rows, before, marks);
   });
   return in_range;
 }

@@ -22,10 +22,14 @@ inline Status find_for_accumulate(Client& client, const ferry_address& to, const
 inline Action describe_accumulate(const Client& client, const Segment& segment, ferry_type type,
                                   ferry_reduction reduction) {
   const Settings& settings = client.attachment.settings();
-  Action sum = reduction == FERRY_SUM ? describe_accumulate(segment, type, settings)
-                                      : describe_extreme(segment, type, reduction, settings);
-  if (sum.has(Action::exact)) sum.receipt = {.task = client.history.era, .check = writer_bit(client.attachment.rank())};
-  return sum;
+  return reduction == FERRY_SUM ? describe_accumulate(segment, type, settings)
+                                : describe_extreme(segment, type, reduction, settings);
+}
+
+// Only while collectives can see that the write is under way, since it may be rounded long after its era has ended.
+inline void name_era(const Client& client, const Accesses::Bypass& /*under_way*/, Action& write) {
+  if (write.has(Action::exact))
+    write.receipt = {.task = client.history.era, .check = writer_bit(client.attachment.rank())};
 }
 
 // Null unless there are some that can take that type.

@@ -93,11 +93,11 @@ bool meets_own_access(Client& client, const Share& share) {
 }
 
 // One write for all targets. Whatever needs the heap comes before its first piece, after which nothing refuses it.
-Status write_all(Client& client, std::span<const Share> shares, const Action& model, const Scale& scale,
-                 PartialSums* sums) {
+Status write_all(Client& client, std::span<const Share> shares, Action model, const Scale& scale, PartialSums* sums) {
   const Target everywhere{shares[0].target.segment, PlainWrites::kEveryShard, kMaxSegmentBytes};
   const Accesses::Bypass bypass(client.accesses, everywhere, Patch(nullptr, 0, everywhere.size));
   if (!bypass) return explain(FERRY_ERR_NO_MEMORY, "256 other threads of this rank are inside writes");
+  if (model.verb == Verb::accumulate) name_era(client, bypass, model);
   std::uint64_t room_to_defer = 0, most_runs = 0;
   for (const Share& share : shares) {
     if (!everywhere.segment->accumulating && meets_own_access(client, share))

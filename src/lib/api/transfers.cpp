@@ -54,13 +54,14 @@ thread_local RequestId interrupted_atomic;
     return apply_scaled_row(model, factor, to, from, bytes);
   };
   const auto add_and_warn = [&](auto... row) {
-    if (!add(row...)) sum.model.receipt.inexact = true;
+    if (add(row...)) return;
+    sum.model.receipt.inexact = true;
+    if (const LocalPath path = client.rma.routes.shared_memory.path_to(target.shard, model.segment, 0))
+      path.gate().note_inexact(model.receipt);  // Nothing is sent to memory without a mirror.
   };
   const Effect effect{.element = size_of(ferry_type(model.type)), .apply = add, .apply_for_good = add_and_warn};
   const Status status = client.accesses.write(target, sum, patch, effect);
   if (!sum.model.receipt.inexact || (status != FERRY_OK && status != FERRY_ERR_TIMEOUT)) return status;
-  if (const LocalPath path = client.rma.routes.shared_memory.path_to(target.shard, model.segment, 0))
-    path.gate().note_inexact(model.receipt);  // Nothing is sent to memory without a mirror.
   client.rma.flusher.report_later(target.shard, FERRY_ERR_INEXACT);
   return status;
 }
@@ -136,9 +137,8 @@ Status put(Client& client, const ferry_address& to, const Patch& patch, ferry_re
   const Metered metered(CallKind::put, &to, patch.bytes());
   const Accesses::Bypass bypass(client.accesses, target, patch);
   if (!bypass) return put_under_access(client, target, patch);
-  if (client.rma.writer.try_write(target, patch,
-                                  [](const auto&... whole) { apply_piece({.verb = Verb::put}, {}, whole...); }))
-    return FERRY_OK;
+  const auto copy = [](const auto& all, LocalPath& path) { apply_piece({.verb = Verb::put}, {}, all, path.base()); };
+  if (client.rma.writer.try_write(target, patch, copy)) return FERRY_OK;
   const auto write = [&client, target](const Patch& source) { return client.rma.writer.put(target, source); };
   return accepted(client, target, client.accesses.with_stable_source(target, patch, write), request);
 }
@@ -156,7 +156,7 @@ Status fill(Client& client, ferry_address to, std::size_t bytes, const ferry_typ
   const Accesses::Bypass bypass(client.accesses, target, Patch(element.data(), to.offset, bytes));
   if (!bypass) return fill_under_access(client, target, to.offset, bytes, element);
   const Pattern pattern = pattern_of(element);
-  const auto repeat = [&](const auto&, std::byte* part) { fill_bytes(pattern, part + to.offset, bytes); };
+  const auto repeat = [&](const auto&, LocalPath& path) { fill_bytes(pattern, path.base() + to.offset, bytes); };
   if (client.rma.writer.try_write(target, Patch(element.data(), to.offset, bytes), repeat)) return FERRY_OK;
   return accepted(client, target, client.rma.writer.fill(target, to.offset, bytes, element), request);
 }
@@ -168,19 +168,19 @@ Status accumulate(Client& client, const ferry_address& to, const Patch& patch, c
   if (const Status status = find_for_accumulate(client, to, type, reduction, target)) return status;
   if (const Status status = check(target, patch, size_of(type), alignment_of(type))) return status;
   const Metered metered(CallKind::accumulate, &to, patch.bytes());
-  const Action model = describe_accumulate(client, *target.segment, type, reduction);
   const Scale factor = scale_of(type, scale);
   const Accesses::Bypass bypass(client.accesses, target, patch);
+  Action model = describe_accumulate(client, *target.segment, type, reduction);
+  name_era(client, bypass, model);
   if (!bypass && !target.segment->accumulating && !target.segment->in_pool)
     return accumulate_under_access(client, target, patch, model, factor);
   PartialSums* const partial_sums = partial_sums_for(*target.segment, type);
   bool in_range = true;
-  const auto add = [&](const auto&... whole) { in_range = apply_piece(model, factor, whole...); };
+  const auto add = [&](const auto& whole, LocalPath& path) {
+    in_range = apply_piece(model, factor, whole, path.base(), nullptr, &path.gate());
+  };
   if (!target.segment->in_pool && !partial_sums && client.rma.writer.try_write(target, patch, add)) {
-    if (in_range) return FERRY_OK;
-    if (const LocalPath path = client.rma.routes.shared_memory.path_to(target.shard, model.segment, 0))
-      path.gate().note_inexact(model.receipt);
-    client.rma.flusher.report_later(target.shard, FERRY_ERR_INEXACT);
+    if (!in_range) client.rma.flusher.report_later(target.shard, FERRY_ERR_INEXACT);
     return FERRY_OK;
   }
   const auto write = [&client, &model, &factor, target, partial_sums](const Patch& source) {

@@ -8,9 +8,10 @@
 namespace ferry {
 namespace {
 
-constexpr std::uint64_t kSomeInexact = std::uint64_t{1} << 63;  // A flag of every round.
-// Below it lie the number of compare() and its complement. Or-ed with another's, they have a bit in common.
-constexpr int kFreeBits = 13, kNumberBits = 25;
+// Flags of every round.
+constexpr std::uint64_t kSomeInexact = std::uint64_t{1} << 63, kSomeMayHideSums = std::uint64_t{1} << 62;
+// Below them lie the number of compare() and its complement. Or-ed with another's, they have a bit in common.
+constexpr int kFreeBits = 12, kNumberBits = 25;
 constexpr std::uint64_t kSomeWish = 1 << (kFreeBits - 1);  // The highest of the bits below those.
 constexpr std::uint64_t kNumberMask = (1 << kNumberBits) - 1;
 
@@ -40,9 +41,11 @@ struct Outcome final : GetHandler {
 
 Status Rounds::begin() {
   if (is_world()) history_.era = history_.entered + 1;
+  const bool is_writing = rma_.plain_writes.is_any_under_way();  // Any other write has the new era, or is fenced.
   const Status status = rma_.flusher.flush(std::nullopt, Flusher::Caller::collective, found_);
   if (status == FERRY_ERR_TIMEOUT || status == FERRY_ERR_EXPELLED) return status;
   if (is_world()) history_.entered = history_.era;
+  may_hide_sums_ = is_writing || status > FERRY_ERR_INEXACT;
   warn(status);
   warn(std::exchange(history_.unreported_warning, FERRY_OK));
   return FERRY_OK;
@@ -57,8 +60,14 @@ void Rounds::warn(Status status) {
 Status Rounds::conclude(Status status) {
   if (status == FERRY_OK || status == warning_) rma_.flusher.forget(std::nullopt, found_);
   status = choose_status(status);
+  if (status == FERRY_ERR_INEXACT) note_told();
   history_.news.note_status(team_, failures(), status);
   return status;
+}
+
+// For when the program has no warning of an inexact sum to come from this call.
+void Rounds::note_told() {
+  if (is_world() && !may_hide_sums_) history_.told_before = history_.entered;
 }
 
 // Failed ranks that this leaves out need no keeping, since the team's next round warns of them again.
@@ -114,7 +123,7 @@ void Rounds::compare_next_bits() {
 }
 
 Status Rounds::compare_in_full() {
-  const bool has_any = (last_.tally.flags & ~kSomeInexact) >> kFreeBits != 0;
+  const bool has_any = (last_.tally.flags & ~(kSomeInexact | kSomeMayHideSums)) >> kFreeBits != 0;
   for (int bits = kNumberBits; has_any && bits < 64 && !numbers_differ(); bits += kNumberBits) {
     compare_next_bits();
     if (const Status status = run()) return status;
@@ -194,7 +203,8 @@ Status Rounds::run(CollectiveCall call, const Values& values) {
   call.tally.refusal = own_refusal;
   call.tally.warning = warning_;
   call.tally.has_news = has_news_;
-  call.tally.flags = flags | compared_ | (inexact_ ? kSomeInexact : 0) | (history_.wishes ? kSomeWish : 0);
+  call.tally.flags = flags | compared_ | (inexact_ ? kSomeInexact : 0) | (may_hide_sums_ ? kSomeMayHideSums : 0) |
+                     (history_.wishes ? kSomeWish : 0);
   history_.news.vote(team_, call.tally);
   call.team = team_.id;
   call.runs = team_.runs.size();
@@ -213,11 +223,13 @@ Status Rounds::run(CollectiveCall call, const Values& values) {
   last_ = call;
   flags = call.tally.flags % kSomeWish;
   inexact_ = (call.tally.flags & kSomeInexact) != 0;
+  may_hide_sums_ = (call.tally.flags & kSomeMayHideSums) != 0;
   warning_ = std::max(warning_, Status(call.tally.warning));
   has_news_ |= call.tally.has_news != 0;
   look_into_failures(history_.failures.exchange(failures()));
   if (attachment_.has_left()) return FERRY_ERR_EXPELLED;
-  if (is_world()) history_.world_round = call.round, history_.told_before = history_.entered;
+  if (is_world()) history_.world_round = call.round;
+  if (!inexact_) note_told();
   const auto refusal = Status(call.tally.refusal);
   if (call.tally.signature != signature)
     return explain(FERRY_ERR_ARGUMENT,

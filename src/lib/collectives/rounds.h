@@ -16,7 +16,7 @@ struct CollectiveHistory {
 
   std::atomic<std::uint32_t> failures = 0;  // The count as of the last collective.
   std::uint64_t world_round = 0;
-  // As in untold_sums.h. Invariant: told_before <= entered <= era, and every rank has told of the earlier eras' sums.
+  // As in untold_sums.h. Invariant: told_before <= entered <= era, and a status has told of the earlier eras' sums.
   std::atomic<std::uint64_t> era = 1;
   std::uint64_t entered = 1, told_before = 1;
   bool has_joined_pool = false;  // And run no round since. All who have looked into the pool's failures may be gone.
@@ -88,7 +88,7 @@ class Rounds {
   // For all ranks, after such a round. If any has given a number, two more rounds compare the rest of its bits.
   Status compare_in_full();
 
-  std::uint64_t flags = 0;  // Or-ed among the ranks in each round. Only the lowest 12 bits are free.
+  std::uint64_t flags = 0;  // Or-ed among the ranks in each round. Only the lowest 11 bits are free.
   std::size_t room() const { return (kMaxPayload - header_bytes()) / 64 * 64; }
   std::size_t most_steps() const { return std::max<std::size_t>(kInlineSteps, attachment_.ranks() + 2); }
   const Team& team() const { return team_; }
@@ -108,6 +108,7 @@ class Rounds {
   std::size_t header_bytes() const { return sizeof(CollectiveCall) + team_.runs.size() * sizeof(RankRun); }
   bool is_world() const { return team_.is_all_of(attachment_.ranks()); }
   Status choose_status(Status status);
+  void note_told();
   void look_into_failures(std::uint32_t at_last_round);
   struct Values {
     Bytes head, given;  // They are sent joined.
@@ -129,6 +130,7 @@ class Rounds {
   std::optional<std::uint64_t> uncompared_;  // The bits of the number beyond those in compared_.
   Status refusal_ = FERRY_OK, warning_ = FERRY_OK;
   bool inexact_ = false, inexact_first_ = false, has_news_ = false;
+  bool may_hide_sums_ = false;  // Some rank's opening fence has had worse to tell, or has overtaken a write.
   WriteErrors::Found found_;  // By its fences.
   CollectiveCall last_{};
 };

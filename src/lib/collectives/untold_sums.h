@@ -4,6 +4,9 @@
 // An era is the time between the opening fences of two collectives of the whole job. Each accumulate names its era and
 // its writer, and each copy of a shard remembers the latest era in which a writer's sum left its range. Tasks have a
 // record of their own.
+//
+// Such a mark counts until a collective of the whole job shows that no write of its era is under way, and that the
+// program has been given every warning. Whoever could have to tell of it asks once the writer has failed.
 #pragma once
 
 #include "lib/rma/rma.h"

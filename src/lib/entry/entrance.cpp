@@ -127,12 +127,18 @@ Status Entrance::agree(Rounds& rounds, Luggage luggage) {
     std::vector<bool> is_for_groups;
     for (const SegmentId id : mine) is_for_groups.push_back(!is_of_job(id));
     keeps_door_shut = keep_orphans(rounds, groups_, is_for_groups, groups);
+    if (has_new_orphan_left_range(attachment_, rma_, rounds, groups_, groups_told_before_)) {
+      rounds.warn(FERRY_ERR_INEXACT);
+      history_.told_before = std::min(history_.told_before, groups_told_before_);
+    }
     std::ranges::replace_if(mine, is_of_job, SegmentId{});
     if (mine != named_for(attachment_.rank(), groups, mine.size()))
       rounds.refuse(explain(FERRY_ERR_ARGUMENT, "the members of a group must name its segment in the same position"));
     if (const Status status = rounds.run()) return status;
   }
   groups_ = std::move(groups);
+  const auto is_exact = [](const SegmentRecord& group) { return group.facts.kind.sums == FERRY_SUMS_EXACT; };
+  groups_told_before_ = std::ranges::any_of(groups_, is_exact) ? history_.told_before : UINT64_MAX;
   keeps_door_shut_ = keeps_door_shut;
   luggage.state.resize(kept_part(luggage.state, rounds).size());
   luggage_ = std::move(luggage);
@@ -220,7 +226,7 @@ Status Entrance::publish(Rounds& rounds, bool has_moved_on, bool& is_published) 
 
 Record Entrance::make_record() {
   Record record{.entered = history_.entered,
-                .told_before = history_.told_before,
+                .told_before = std::min(history_.told_before, groups_told_before_),
                 .named = luggage_.named.size(),
                 .owes_refusal = history_.news.owes_refusal(),
                 .failures_shown = history_.news.shown(),
@@ -259,8 +265,10 @@ Status Entrance::take_over_record() try {
     return turn_away(explain(status, "the record of the job's segments and state"));
   if (is_heir())
     for (SegmentRecord& segment : record.segments) open_for_heir(segment.facts);
-  for (const SegmentRecord& segment : record.segments)
+  for (const SegmentRecord& segment : record.segments) {
     if (!Team(segment.members).is_all_of(attachment_.ranks())) groups_.push_back(segment);
+    if (segment.facts.is_rounded) rounded_.set(slot_of(segment.facts.id));
+  }
   std::erase_if(record.segments, [&](const SegmentRecord& segment) {
     return segment.is_for(attachment_.rank()) &&
            (std::ranges::count(record.freed, segment.facts.id) > 0 || was_freed(rma_, segment));
@@ -278,7 +286,7 @@ Status Entrance::take_over_record() try {
   // At an entry point the others have made their opening fence already.
   record_era_ = record.entered;
   history_.era = history_.entered = pool_has_door_ ? record.entered + signpost.eras : record.entered - 1;
-  history_.told_before = std::min(record.told_before, history_.entered);
+  groups_told_before_ = history_.told_before = std::min(record.told_before, history_.entered);
   attachment_.expect_newcomers();
   // A rank that fails alone has its writes delivered first.
   if (attachment_.node_failed_at(attachment_.rank()) != 0) shut_out_late_writes_beside_sums(attachment_, rma_);

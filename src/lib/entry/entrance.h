@@ -124,6 +124,8 @@ class Entrance {
   bool keeps_door_shut_ = false;        // As keep_orphans advises.
   std::bitset<kSegmentSlots> rounded_;  // Since then, by a fold.
 
+  // CollectiveHistory::told_before when the groups were recorded. Only their members ask about their exact sums.
+  std::uint64_t groups_told_before_ = UINT64_MAX;
   std::uint64_t record_era_ = 0;  // Record::entered, of the last one.
   std::uint64_t door_round_ = 0;  // The last round that had a door.
   bool pool_has_door_ = false, has_record_ = false;

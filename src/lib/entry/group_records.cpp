@@ -3,6 +3,9 @@
 #include <numeric>
 #include <set>
 
+#include "lib/collectives/late_writes.h"
+#include "lib/collectives/untold_sums.h"
+
 namespace ferry {
 namespace {
 
@@ -102,6 +105,24 @@ bool keep_orphans(const Rounds& rounds, std::span<const SegmentRecord> earlier, 
     kept.facts.seal = rounds.seal();
   }
   return has_witness_moved && !has_regained_all;
+}
+
+bool has_new_orphan_left_range(const Attachment& attachment, Rma& rma, const Rounds& rounds,
+                               std::span<const SegmentRecord> earlier, std::uint64_t era) {
+  return std::ranges::any_of(earlier, [&](const SegmentRecord& record) {
+    if (record.facts.kind.sums != FERRY_SUMS_EXACT || record.facts.is_orphan || !is_orphan(rounds, record))
+      return false;
+    const Team members(record.members);
+    Receipt question{.task = era, .inexact = true};
+    members.for_each([&](Rank rank) { question.check |= writer_bit(rank); });
+    const auto has_mark = [&](Rank owner) {
+      return std::ranges::any_of(kShardKinds, [&](ShardKind kind) {
+        const ShardId shard = shard_of(owner, kind);
+        return attachment.memory().has(shard) && ask_for_tally(shard, question, rma).value_or(TaskTally{}).inexact;
+      });
+    };
+    return members.find(has_mark).has_value();
+  });
 }
 
 // They may have died halfway through, so every part is asked for.

@@ -18,6 +18,11 @@ Status gather_group_records(const Attachment& attachment, const SegmentTable& se
 bool keep_orphans(const Rounds& rounds, std::span<const SegmentRecord> earlier, const std::vector<bool>& is_for_groups,
                   std::vector<SegmentRecord>& records);
 
+// Whether one of the `earlier` segments has lost its last member since, and may have a sum that left its range in `era`
+// or later. No survivor has that segment, so no round has asked. It waits for as long as it takes.
+bool has_new_orphan_left_range(const Attachment& attachment, Rma& rma, const Rounds& rounds,
+                               std::span<const SegmentRecord> earlier, std::uint64_t era);
+
 // Whether the members of such a group freed its segment before they died. It waits for as long as it takes.
 bool was_freed(Rma& rma, const SegmentRecord& record);
 

@@ -62,7 +62,7 @@ Status Accesses::begin(const Target& target, std::size_t offset, std::size_t byt
   Access& access = draft.access();
   Turn turn(*this, access.range, true);
   if (const Status status = turn.await()) return status;
-  if (const Status status = plain_writes_.await(attachment_, access.range)) return status;
+  if (const Status status = rma_.plain_writes.await(attachment_, access.range)) return status;
   if (const Status status = refuse_overlap(access, conflict ? *pointer : nullptr)) return status;
   if (conflict) access.copy = {*pointer, [](void*) {}};
   auto path = access.copy || bytes == 0 ? std::nullopt : rma_.reader.path_for_access(target, access.range.end);

@@ -63,18 +63,23 @@ class Accesses {
    public:
     Bypass(Accesses& accesses, const Target& target, const Patch& patch) {
       const PartRange range = PartRange::of(target, patch);
-      call_ = accesses.plain_writes_.enter(range);
-      if (accesses.count_ > 0 && accesses.covers(range, Among::all)) end();
+      call_ = accesses.rma_.plain_writes.enter(range);
+      is_clear_ = call_ != nullptr;
+      if (!is_clear_ || accesses.count_ == 0 || !accesses.covers(range, Among::all)) return;
+      end();
+      call_ = accesses.rma_.plain_writes.enter({});  // It is in nobody's way, but collectives must know of it.
     }
     Bypass(const Bypass&) = delete;
     ~Bypass() { end(); }
-    explicit operator bool() const { return call_ != nullptr; }
+    explicit operator bool() const { return is_clear_; }
     void end() {
+      is_clear_ = false;
       if (call_ != nullptr) std::exchange(call_, nullptr)->leave();
     }
 
    private:
     PlainWrites::Call* call_;
+    bool is_clear_;
   };
   // For a write to two places that cannot come through `write`. Gives FERRY_ERR_STATE if either lies under an access.
   Status bypass_both(const std::array<std::pair<Target, Patch>, 2>& places,
@@ -163,7 +168,6 @@ class Accesses {
   OpenAccesses open_;
   std::atomic<std::size_t> count_ = 0;  // Of those, and of the turns that open one.
   std::atomic<std::uint64_t> copied_bytes_ = 0;  // Of the open write accesses that have a copy.
-  PlainWrites plain_writes_;
 };
 
 }  // namespace ferry

@@ -10,6 +10,7 @@
 #include <mutex>
 
 #include "lib/rma/part_range.h"
+#include "lib/rma/rma.h"
 
 namespace ferry {
 

@@ -1,7 +1,8 @@
 // Some bytes of one rank's part of a segment.
 #pragma once
 
-#include "lib/rma/rma.h"
+#include "lib/node/segment.h"
+#include "lib/patch.h"
 
 namespace ferry {
 

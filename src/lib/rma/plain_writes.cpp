@@ -2,6 +2,8 @@
 
 #include <thread>
 
+#include "lib/node/timeout.h"
+
 namespace ferry {
 
 PlainWrites::Call* PlainWrites::take_any() {
@@ -10,6 +12,11 @@ PlainWrites::Call* PlainWrites::take_any() {
     if (take(index)) return &calls_[last_used_ = index];
   }
   return nullptr;
+}
+
+bool PlainWrites::is_any_under_way() const {
+  return std::ranges::any_of(std::span(calls_).first(last_ever_used_ + 1),
+                             [](const Call& call) { return call.steps_ % Call::kStages != Call::unused; });
 }
 
 // A range that is torn has been written by a later call, so the one that matters has left.

@@ -6,7 +6,8 @@
 
 #include <array>
 
-#include "lib/rma/access.h"
+#include "lib/node/attachment.h"
+#include "lib/rma/part_range.h"
 
 namespace ferry {
 
@@ -42,6 +43,7 @@ class PlainWrites {
   }
   // Waits for the calls on those bytes that have entered so far. Gives FERRY_ERR_UNREACHABLE if one is stuck.
   Status await(const Attachment& attachment, const PartRange& range) const;
+  bool is_any_under_way() const;
 
  private:
   bool take(std::size_t index) {

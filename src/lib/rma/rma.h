@@ -5,6 +5,7 @@
 
 #include "lib/rma/flush.h"
 #include "lib/rma/get.h"
+#include "lib/rma/plain_writes.h"
 
 namespace ferry {
 
@@ -40,6 +41,7 @@ struct Rma {
   }
 
   const SegmentTable& segments;
+  PlainWrites plain_writes;
   InFlight in_flight;
   Requests requests;
   Routes routes;

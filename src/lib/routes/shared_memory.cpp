@@ -37,8 +37,7 @@ std::optional<Status> SharedMemoryRoute::write(LocalPath& path, const Write& wri
   bool in_range = true, applied = true;
   const auto apply_rows = [&](BeforeImage* before) {
     if (write.is_fill()) return fill_bytes(write.pattern, path.base() + piece.rows[0].remote.offset, piece.bytes);
-    in_range = apply_piece(write.model, write.scale, piece, path.base(), before);
-    if (!in_range) path.gate().note_inexact(write.model.receipt);
+    in_range = apply_piece(write.model, write.scale, piece, path.base(), before, &path.gate());
   };
   if (write.model.receipt.is_empty())
     apply_rows(nullptr);
@@ -61,10 +60,7 @@ void SharedMemoryRoute::write_first_rows(LocalPath& path, const Write& write, Pi
   for (; !rows.empty(); rows = rows.subspan(1)) {
     const Piece row(rows.front());
     if (!try_lock_briefly(path, row.stripes(segment)) || !path.begin_unlogged_write(row.range(segment))) break;
-    if (!apply_piece(write.model, write.scale, row, path.base())) {
-      in_range = false;
-      path.gate().note_inexact(write.model.receipt);
-    }
+    in_range &= apply_piece(write.model, write.scale, row, path.base(), nullptr, &path.gate());
     path.end_write();
     bytes -= row.bytes;
   }

@@ -43,7 +43,7 @@ class SharedMemoryRoute {
   template <class Apply>
   static bool try_write(LocalPath& path, SegmentId segment, const auto& piece, Apply apply) {
     if (!try_lock_once(path, piece.stripes(segment)) || !path.begin_unlogged_write(piece.range(segment))) return false;
-    apply(piece, path.base());
+    apply(piece, path);
     path.end_write();
     return true;
   }

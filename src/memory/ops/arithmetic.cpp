@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <cmath>
+#include <utility>
 
 #include "base/data/vectorised.h"
 #include "memory/ops/load_whole.h"
@@ -27,24 +28,36 @@ template <class Visit>
   return alignment_of(type) == sizeof(float) ? visit(float{}) : visit(double{});
 }
 
-// Calls step(offset) for each element. The target is usually in no cache, and the processor's own prefetcher stops at
-// every page and does not run far enough ahead of a loop that computes.
-template <class T, class Step>
-[[gnu::always_inline]] inline void sweep(std::byte* to, std::size_t bytes, BeforeImage* before, Step step) {
-  constexpr std::size_t kStride = 512, kAhead = 2 * KiB;
+// Calls stride(offset) for each kStride bytes, and gives the offset of the rest. The target is usually in no cache, and
+// the processor's own prefetcher stops at every page and does not run far enough ahead of a loop that computes.
+constexpr std::size_t kStride = 512;
+template <class Stride>
+[[gnu::always_inline]] inline std::size_t sweep_strides(std::byte* to, std::size_t bytes, BeforeImage* before,
+                                                        Stride stride) {
+  constexpr std::size_t kAhead = 2 * KiB;
   std::size_t at = 0;
   for (; at + kAhead + kStride <= bytes; at += kStride) {
     for (std::size_t line = 0; line < kStride; line += 64) __builtin_prefetch(to + at + kAhead + line, 1);
     if (before != nullptr) before->save(to + at, kStride);
+    stride(at);
+  }
+  if (before != nullptr) before->save(to + at, bytes - at);
+  return at;
+}
+
+// Calls step(offset) for each element.
+template <class T, class Step>
+[[gnu::always_inline]] inline void sweep(std::byte* to, std::size_t bytes, BeforeImage* before, Step step) {
+  const std::size_t rest = sweep_strides(
+      to, bytes, before, [&](std::size_t at) __attribute__((always_inline)) {
 #ifdef __clang__
 #pragma clang loop vectorize(assume_safety)
 #else
 #pragma GCC ivdep
 #endif
-    for (std::size_t i = 0; i < kStride / sizeof(T); ++i) step(at + i * sizeof(T));
-  }
-  if (before != nullptr) before->save(to + at, bytes - at);
-  for (std::size_t i = 0; i < (bytes - at) / sizeof(T); ++i) step(at + i * sizeof(T));
+        for (std::size_t i = 0; i < kStride / sizeof(T); ++i) step(at + i * sizeof(T));
+      });
+  for (std::size_t i = 0; i < (bytes - rest) / sizeof(T); ++i) step(rest + i * sizeof(T));
 }
 
 // Which NaN an addition gives depends on the processor and on the order of its operands, so none of them is kept.
@@ -75,13 +88,33 @@ template <class T>
   return sum;
 }
 
+// No later store moves ahead of this.
+[[gnu::cold, gnu::noinline]] void mark(RoundingMarks* marks, const Action& sum) {
+  if (marks != nullptr) marks->note_inexact(sum.receipt);
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+}
+
+// The rank may die at any instruction, so it looks at a few sums before it stores them.
 template <class T>
-FERRY_VECTORISED bool add_exactly(std::byte* to, const std::byte* from, std::size_t bytes, T coarse,
-                                  BeforeImage* before) {
-  BitsOf<T> beyond = 0;
-  sweep<T>(to, bytes, before,
-           [&](std::size_t at) { store(to + at, plus_exactly(load<T>(to + at), load<T>(from + at), coarse, beyond)); });
-  return beyond == 0;
+FERRY_VECTORISED bool add_exactly(const Action& action, std::byte* to, const std::byte* from, std::size_t bytes,
+                                  BeforeImage* before, RoundingMarks* marks) {
+  const T coarse = coarse_for<T>(action.quantum_exponent);
+  bool in_range = true;
+  const auto add_some = [&]<std::size_t kBytes>(std::size_t at) __attribute__((always_inline)) {
+    alignas(64) T sums[kBytes / sizeof(T)];
+    BitsOf<T> beyond = 0;
+#pragma GCC unroll 1
+    for (std::size_t i = 0; i < kBytes / sizeof(T); ++i)
+      sums[i] = plus_exactly(load<T>(to + at + i * sizeof(T)), load<T>(from + at + i * sizeof(T)), coarse, beyond);
+    if (beyond != 0 && std::exchange(in_range, false)) mark(marks, action);
+    std::memcpy(to + at, sums, kBytes);
+  };
+  const auto stride = [&](std::size_t at) __attribute__((always_inline)) { add_some.template operator()<kStride>(at); };
+  std::size_t at = sweep_strides(to, bytes, before, stride);
+  for (; at + kStride <= bytes; at += kStride) stride(at);
+  for (; at + 64 <= bytes; at += 64) add_some.template operator()<64>(at);
+  for (; at + sizeof(T) <= bytes; at += sizeof(T)) add_some.template operator()<sizeof(T)>(at);
+  return in_range;
 }
 
 // IEEE 754's minimum and maximum: -0 is less than +0, and any NaN gives the one that sums give. So the bits depend on
@@ -122,15 +155,20 @@ template <class T, class Series, class Combine>
 
 // A factor of 1 changes only the payload of a NaN, which no result keeps.
 template <class T, class Series>
-bool add_short_rows(const Action& action, T factor, const Series rows) {
+bool add_short_rows(const Action& action, T factor, const Series rows, RoundingMarks* marks) {
   if (action.reduction == FERRY_MIN) return combine_rows<T>(rows, [](T a, T b) { return extreme<true>(a, b); }), true;
   if (action.reduction == FERRY_MAX) return combine_rows<T>(rows, [](T a, T b) { return extreme<false>(a, b); }), true;
   if constexpr (std::is_floating_point_v<T>) {
     if (action.has(Action::exact)) {
-      BitsOf<T> beyond = 0;
+      bool in_range = true;
       const T coarse = coarse_for<T>(action.quantum_exponent);
-      combine_rows<T>(rows, [&](T a, T b) { return plus_exactly(a, factor * b, coarse, beyond); });
-      return beyond == 0;
+      combine_rows<T>(rows, [&](T a, T b) {
+        BitsOf<T> beyond = 0;
+        const T sum = plus_exactly(a, factor * b, coarse, beyond);
+        if (beyond != 0 && std::exchange(in_range, false)) mark(marks, action);
+        return sum;
+      });
+      return in_range;
     }
   }
   combine_rows<T>(rows, [factor](T a, T b) { return plus<T>(a, factor * b); });
@@ -198,14 +236,14 @@ void for_each_series(const Action& action, Bytes payload, const std::byte* base,
 
 }  // namespace
 
-bool add_elements(const Action& action, std::byte* to, const std::byte* from, std::size_t bytes, BeforeImage* before) {
+bool add_elements(const Action& action, std::byte* to, const std::byte* from, std::size_t bytes, BeforeImage* before,
+                  RoundingMarks* marks) {
   const DefaultRounding rounding;
   return with_component(static_cast<ferry_type>(action.type), [&]<class T>(T) {
     if (action.reduction == FERRY_MIN) return keep_extreme<true, T>(to, from, bytes, before), true;
     if (action.reduction == FERRY_MAX) return keep_extreme<false, T>(to, from, bytes, before), true;
     if constexpr (std::is_floating_point_v<T>) {
-      if (action.has(Action::exact))
-        return add_exactly<T>(to, from, bytes, coarse_for<T>(action.quantum_exponent), before);
+      if (action.has(Action::exact)) return add_exactly<T>(action, to, from, bytes, before, marks);
     }
     add<T>(to, from, bytes, before);
     return true;
@@ -231,13 +269,13 @@ void scale_elements(ferry_type type, const void* scale, std::byte* to, const std
 }
 
 bool add_scaled_elements(const Action& action, const void* scale, std::byte* to, const std::byte* from,
-                         std::size_t bytes, BeforeImage* before) {
+                         std::size_t bytes, BeforeImage* before, RoundingMarks* marks) {
   alignas(64) std::byte scaled[4 * KiB];
   bool in_range = true;
   for (std::size_t at = 0; at < bytes; at += sizeof scaled) {
     const std::size_t part = std::min(bytes - at, sizeof scaled);
     scale_elements(ferry_type(action.type), scale, scaled, from + at, part);
-    in_range &= add_elements(action, to + at, scaled, part, before);
+    in_range &= add_elements(action, to + at, scaled, part, before, marks);
   }
   return in_range;
 }
@@ -248,7 +286,7 @@ void reduce_elements(ferry_type type, ferry_reduction reduction, std::byte* to, 
 }
 
 template <class Series>
-bool apply_rows(const Action& action, const void* scale, const Series rows, BeforeImage* before) {
+bool apply_rows(const Action& action, const void* scale, const Series rows, BeforeImage* before, RoundingMarks* marks) {
   if (action.verb != Verb::accumulate) {
     const auto whole = []<class Unit>(Unit, std::byte* to, const std::byte* from) {
       if (to != from) store_unit(to, load<Unit>(from));
@@ -263,17 +301,18 @@ bool apply_rows(const Action& action, const void* scale, const Series rows, Befo
       for_each_row_by_size(rows, whole, [&](const std::byte* old, auto) { before->save(old, rows.bytes); });
     }
     const DefaultRounding rounding;
-    return with_component(type,
-                          [&]<class T>(T) { return add_short_rows(action, scale ? load<T>(scale) : T{1}, rows); });
+    return with_component(
+        type, [&]<class T>(T) { return add_short_rows(action, scale ? load<T>(scale) : T{1}, rows, marks); });
   }
   bool in_range = true;
   for (std::size_t row = 0; row < rows.count; ++row)
-    in_range &= scale ? add_scaled_elements(action, scale, rows.exposed(row), rows.other(row), rows.bytes, before)
-                      : add_elements(action, rows.exposed(row), rows.other(row), rows.bytes, before);
+    in_range &= scale
+                    ? add_scaled_elements(action, scale, rows.exposed(row), rows.other(row), rows.bytes, before, marks)
+                    : add_elements(action, rows.exposed(row), rows.other(row), rows.bytes, before, marks);
   return in_range;
 }
-template bool apply_rows(const Action&, const void*, StridedRows, BeforeImage*);
-template bool apply_rows(const Action&, const void*, PointedRows, BeforeImage*);
+template bool apply_rows(const Action&, const void*, StridedRows, BeforeImage*, RoundingMarks*);
+template bool apply_rows(const Action&, const void*, PointedRows, BeforeImage*, RoundingMarks*);
 
 std::int64_t old_value(const Action& action, const std::byte* base) {
   const std::byte* at = base + action.offset;

@@ -13,6 +13,7 @@
 #include "base/sys/futex.h"
 #include "memory/ops/horizon.h"
 #include "memory/ops/op.h"
+#include "memory/ops/rounding_marks.h"
 
 namespace ferry {
 
@@ -66,7 +67,7 @@ struct Extent {
   std::atomic<std::uint64_t> bytes;
 };
 
-struct Gate {
+struct Gate : RoundingMarks {
   static constexpr std::uint64_t kBarred = 1ull << 63;  // In `opening`: segments can be found, but not used.
 
   // 0 while closed. Every opening has a new value, and the next three do not change during one.
@@ -78,10 +79,6 @@ struct Gate {
   std::atomic<bool> cut_off;      // All that failed nodes wrote here is durable, so sealed segments are stable.
   // The newest View::version in which this copy is known to have been the primary.
   std::atomic<std::uint32_t> served_view;
-  // A task of the open pool has taken an exact sum in this copy out of its range. Its rank may not live to tell.
-  std::atomic<bool> inexact_task;
-  // The latest era in which another write has, by the bit of its writer (lib/collectives/untold_sums.h).
-  std::atomic<std::uint64_t> inexact_eras[32];
   // As `opening`, but for a copy that is not served, from which ranks may only read (memory/shard/mirror_path.h).
   std::atomic<std::uint64_t> mirror_opening;
   std::atomic<Seal> mirror_covers;
@@ -97,19 +94,6 @@ struct Gate {
   // If this holds after a copy, the pages were still the segment's. It can be freed without a reader that has failed.
   bool has(SegmentId segment) const {
     return extents[slot_of(segment)].segment == segment || planted(Bug::freed_pages_are_read);
-  }
-
-  void note_inexact(const Receipt& of_write) {
-    if (!of_write.is_empty()) return inexact_task.store(true);
-    for (std::uint32_t writers = of_write.check; writers != 0; writers &= writers - 1) {
-      auto& latest = inexact_eras[std::countr_zero(writers)];
-      for (auto era = latest.load(); era < of_write.task;) latest.compare_exchange_weak(era, of_write.task);
-    }
-  }
-  bool has_inexact_sum_since(std::uint64_t era, std::uint32_t writers) const {
-    for (; writers != 0; writers &= writers - 1)
-      if (inexact_eras[std::countr_zero(writers)] >= era) return true;
-    return false;
   }
 
   template <class Visit>
