@@ -476,6 +476,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A newcomer's wait missed a death that nobody had been shown](newcomer_waits_for_any_dead_rank.md)
 - [A machine that rounded differently ended the healthy job](newcomer_with_other_rounding_ends_job.md)
 - [Newcomers forgot a failed rank's inexact sum](newcomers_forget_inexact_sum.md)
+- [Four ways in which a rounded sum was never told](rounded_sum_is_never_told.md)
 - [A group of newcomers saved half-done work](newcomers_group_saves_half_done_work.md)
 - [Newcomers took a pool that the dead had stopped for a whole one](newcomers_take_stopped_pool_for_whole.md)
 - [A task's next call was taken for another try](next_call_is_taken_for_a_retry.md)

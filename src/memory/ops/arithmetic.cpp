@@ -94,27 +94,45 @@ template <class T>
   std::atomic_signal_fence(std::memory_order_seq_cst);
 }
 
-// The rank may die at any instruction, so it looks at a few sums before it stores them.
+// A rank may die at any instruction, so this looks at a few sums before it stores them.
+template <class T>
+struct ExactAdder {
+  const Action& action;
+  RoundingMarks* marks;
+  T factor = 1;
+  T coarse = coarse_for<T>(action.quantum_exponent);
+  bool in_range = true;
+
+  template <std::size_t kBytes>
+  [[gnu::always_inline]] void add(std::byte* to, const std::byte* from) {
+    alignas(std::min<std::size_t>(kBytes, 64)) T sums[kBytes / sizeof(T)];
+    BitsOf<T> beyond = 0;
+    for (std::size_t i = 0; i < kBytes / sizeof(T); ++i)
+      sums[i] = plus_exactly(load<T>(to + i * sizeof(T)), factor * load<T>(from + i * sizeof(T)), coarse, beyond);
+    if (beyond != 0 && std::exchange(in_range, false)) mark(marks, action);
+    for (std::size_t i = 0; i < kBytes / sizeof(T); ++i) store(to + i * sizeof(T), sums[i]);
+  }
+  // In steps of each size in turn, and then by elements.
+  template <std::size_t... kSteps>
+  [[gnu::always_inline]] void add_all(std::byte* to, const std::byte* from, std::size_t bytes) {
+    std::size_t at = 0;
+    (add_while_room<kSteps>(to, from, bytes, at), ..., add_while_room<sizeof(T)>(to, from, bytes, at));
+  }
+  template <std::size_t kStep>
+  [[gnu::always_inline]] void add_while_room(std::byte* to, const std::byte* from, std::size_t bytes, std::size_t& at) {
+    for (; at + kStep <= bytes; at += kStep) add<kStep>(to + at, from + at);
+  }
+};
+
 template <class T>
 FERRY_VECTORISED bool add_exactly(const Action& action, std::byte* to, const std::byte* from, std::size_t bytes,
                                   BeforeImage* before, RoundingMarks* marks) {
-  const T coarse = coarse_for<T>(action.quantum_exponent);
-  bool in_range = true;
-  const auto add_some = [&]<std::size_t kBytes>(std::size_t at) __attribute__((always_inline)) {
-    alignas(64) T sums[kBytes / sizeof(T)];
-    BitsOf<T> beyond = 0;
-#pragma GCC unroll 1
-    for (std::size_t i = 0; i < kBytes / sizeof(T); ++i)
-      sums[i] = plus_exactly(load<T>(to + at + i * sizeof(T)), load<T>(from + at + i * sizeof(T)), coarse, beyond);
-    if (beyond != 0 && std::exchange(in_range, false)) mark(marks, action);
-    std::memcpy(to + at, sums, kBytes);
-  };
-  const auto stride = [&](std::size_t at) __attribute__((always_inline)) { add_some.template operator()<kStride>(at); };
-  std::size_t at = sweep_strides(to, bytes, before, stride);
-  for (; at + kStride <= bytes; at += kStride) stride(at);
-  for (; at + 64 <= bytes; at += 64) add_some.template operator()<64>(at);
-  for (; at + sizeof(T) <= bytes; at += sizeof(T)) add_some.template operator()<sizeof(T)>(at);
-  return in_range;
+  ExactAdder<T> adder{action, marks};
+  const std::size_t rest = sweep_strides(
+      to, bytes,
+      before, [&](std::size_t at) __attribute__((always_inline)) { adder.template add<kStride>(to + at, from + at); });
+  adder.template add_all<kStride, 64, 16>(to + rest, from + rest, bytes - rest);
+  return adder.in_range;
 }
 
 // IEEE 754's minimum and maximum: -0 is less than +0, and any NaN gives the one that sums give. So the bits depend on
@@ -160,15 +178,14 @@ bool add_short_rows(const Action& action, T factor, const Series rows, RoundingM
   if (action.reduction == FERRY_MAX) return combine_rows<T>(rows, [](T a, T b) { return extreme<false>(a, b); }), true;
   if constexpr (std::is_floating_point_v<T>) {
     if (action.has(Action::exact)) {
-      bool in_range = true;
-      const T coarse = coarse_for<T>(action.quantum_exponent);
-      combine_rows<T>(rows, [&](T a, T b) {
-        BitsOf<T> beyond = 0;
-        const T sum = plus_exactly(a, factor * b, coarse, beyond);
-        if (beyond != 0 && std::exchange(in_range, false)) mark(marks, action);
-        return sum;
-      });
-      return in_range;
+      ExactAdder<T> adder{action, marks, factor};
+      for (std::size_t row = 0; row < rows.count; ++row) {
+        if (rows.bytes == sizeof(T))
+          adder.template add<sizeof(T)>(rows.exposed(row), rows.other(row));
+        else
+          adder.template add_all<64, 16>(rows.exposed(row), rows.other(row), rows.bytes);
+      }
+      return adder.in_range;
     }
   }
   combine_rows<T>(rows, [factor](T a, T b) { return plus<T>(a, factor * b); });
