@@ -32,3 +32,6 @@ each collective since, or if heirs come. Without a death nothing changes. A writ
 
 Adding 64 KiB of doubles in the cache took 4.0 µs before and 3.8 to 4.8 µs after, on a busy machine. A branch for each element of a
 short row made rows of 32 floats twice as slow, and copying the sums out with `memcpy` cost about 12%, so neither stayed.
+
+**Still open.** Somebody else found this by reading, and it has no script. A rank that gives up a collective gets `FERRY_ERR_EXPELLED`, which outranks the
+warning. It may still read its segments, but can make no fence that would tell it. The marks stay, so survivors and heirs should be warned.
