@@ -32,5 +32,5 @@ On an older kernel, a job whose ranks all end by `os._exit(0)` after their sessi
 
 **Cost.** Three local calls for each process, and one descriptor in the launcher for each wrapped rank.
 
-**What remains.** The restart waits for the wrapper's exit. Of two nested wrappers, the outer one's death is still the rank's. A program that is killed before it has loaded the library is judged by its wrapper.
+**What remains.** Somebody else noticed that the job then exits with 0, though the wrapper's later steps have not run. The launcher now says that the wrapper has ended, but takes no status from it. The restart waits for the wrapper's exit. Of two nested wrappers, the outer one's death is still the rank's. A program that is killed before it has loaded the library is judged by its wrapper.
 Before Linux 6.15 so is one that is killed after `ferry_finalize`, and an `_exit` before that passes for a death if the wrapper gives 0 or over 128.

@@ -122,7 +122,7 @@ void Supervisor::reap() {
     owners_.erase(owner);
     read_log();  // The process may have acted on an event, which is then the cause.
     const std::optional<Rank> rank = node.rank_of(pid);
-    if (rank && adopt_program(node, *rank, pid)) continue;
+    if (rank && adopt_program(node, *rank, pid, {status})) continue;
     const Exit exit = rank ? entry_watch_.exit_of(*rank, {status}) : Exit{status};
     node.on_exit(pid, exit);
     rank ? on_rank_exit(node, *rank, exit) : on_agent_exit(node, exit);
@@ -130,9 +130,11 @@ void Supervisor::reap() {
 }
 
 // A wrapper's end is not its rank's. A warning, for one, ends a shell while the program that it ran still saves.
-bool Supervisor::adopt_program(Node& node, Rank rank, pid_t wrapper) {
+bool Supervisor::adopt_program(Node& node, Rank rank, pid_t wrapper, Exit exit) {
   const pid_t program = entry_watch_.adopt_program(rank);
   if (program == 0 || !owners_.emplace(program, &node).second) return false;
+  if (exit.code() != 0)
+    spdlog::warn("the wrapper of rank {} has ended with {}; its program goes on without it", raw(rank), exit.code());
   node.replace(wrapper, program);
   if (newcomers_.contains(rank)) newcomers_[rank] = program;
   pid_records_[node.id()]["ranks"][view_.layout().local_rank(rank)] = program;

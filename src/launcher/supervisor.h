@@ -63,7 +63,7 @@ class Supervisor {
   // supervisor.cpp
   void step();
   void reap();
-  bool adopt_program(Node& node, Rank rank, pid_t wrapper);
+  bool adopt_program(Node& node, Rank rank, pid_t wrapper, Exit exit);
   void on_rank_exit(const Node& node, Rank rank, Exit exit);
   void on_agent_exit(Node& node, Exit exit);
   void pass_on_last_words(NodeId node, const std::optional<LivenessLock>& lock);

@@ -65,4 +65,5 @@ for kernel in env ./old_linux; do
     run './steps; exit $?' "$end"
     ((status == ${end#* })) && ! grep -q 'came back\|killed' log || fail "$end has counted as a death, with $status"
   done
+  ((CONTROL)) || grep -q 'the wrapper of rank 1 has ended' log || fail "nothing is said of the wrapper's end"
 done
