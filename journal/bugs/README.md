@@ -57,6 +57,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 
 ## Mended, in whole or as far as the page says
 
+- [An unlock's fence passed the rest of its task's scatter](unlock_skips_rest_of_tasks_scatter.md)
 - [A group's half-done work replaced its save if all members had been replaced](newcomers_save_groups_half_done_work.md)
 - [Fences gave `FERRY_OK` for two copies in one zone, if the other zone was drained](drained_zone_hides_unprotected.md)
 - [A job could not go back to its save if only a dead rank's shard for sums was lost](restore_fails_for_lost_shard_for_sums.md)

@@ -81,7 +81,12 @@ struct Client {
     return status == FERRY_OK ? rma.flusher.settle() : status;
   }
   // What a marked rank writes may be made of bytes that never came, and other ranks' tasks may read it.
-  Status before_write() { return watch.failure() == FERRY_OK ? FERRY_OK : record_mark(); }
+  // Nor may a write, or the fence of an unlock, pass the rest of its thread's scatter.
+  Status before_write() {
+    if (before_flush() != FERRY_OK) [[unlikely]]
+      return explain(FERRY_ERR_UNREACHABLE, "the task's earlier writes are stuck");
+    return watch.failure() == FERRY_OK ? FERRY_OK : record_mark();
+  }
   [[gnu::cold, gnu::noinline]] Status record_mark() {
     return watch.record([this] { return pool->record_mark(); });
   }

@@ -76,7 +76,7 @@ class Pool {
   Status next(std::int64_t& task);
   Status give_back();
   Status accumulate(PartialSums* sums, const Write& write, const Patch& patch);
-  // These three are for a thread that has a task. It adds the rest before its next accumulate or flush.
+  // These three are for a thread that has a task. It adds the rest before its next write or flush.
   Status add_rest_before_flush();
   void add_later(Scatter rest);
   void spoil_run() { find_worker()->attempt->spoil(); }
