@@ -19,9 +19,10 @@ namespace ferry {
 inline constexpr std::int64_t kMostTasks = std::int64_t{1} << 55;
 
 struct Cell {
-  std::uint64_t task_after : 59 = 0;  // The task plus one, which is what a claim stores. 0 if there is none.
+  std::uint64_t task_after : 58 = 0;  // The task plus one, which is what a claim stores. 0 if there is none.
   std::uint64_t is_finished : 1 = 0;  // Each of its parts is durable, or else parked (replay.h).
   std::uint64_t is_repeated : 1 = 0;  // Another run has begun, so no copy of the first may be delivered any more.
+  std::uint64_t is_lacking : 1 = 0;   // A delivery has failed. So while it is repeated, it may lack fenced parts.
   std::uint64_t lost : 1 = 0;         // Some of its tallies may have been in an archive that is lost.
   std::uint64_t condemned : 1 = 0;    // A rank has refused to run it again.
   std::uint64_t differs : 1 = 0;      // A repeat did not write as an earlier run had, or a run was spoilt.

@@ -74,6 +74,7 @@ Status Meetings::take_survey(Rounds& rounds, bool willing, Survey& survey) {
     if (delivery == FERRY_ERR_EXPELLED) return delivery;
     survey.declined = delivery == FERRY_ERR_NO_MEMORY && !was_declined;
     if (const Status status = survey.declined ? FERRY_OK : read_orphans(survey)) return status;
+    for (HeldTask& orphan : std::span(survey.orphans, survey.listed)) orphan.value.is_lacking |= delivery != FERRY_OK;
   }
   const std::span words = room_.words;
   std::ranges::fill(words, 0);

@@ -83,7 +83,9 @@ Status Pool::succeed_predecessor(bool has_met) {
     if (!planted(Bug::newcomer_skips_replay))
       status = replay_parked(attachment_, rma_, ledger_, parking, plan_.count, attachment_.rank());
     may_park_ &= status == FERRY_OK;  // Or it would overwrite copies on which a later delivery relies.
+    const bool is_delivered = status == FERRY_OK;
     if (status != FERRY_ERR_EXPELLED) status = ledger_.for_each_cell(head, inherit);
+    for (HeldTask& held : inherited_) held.value.is_lacking |= !is_delivered;
   }
   if (fails_pool) watch_.stop_recording();
   stopped_ |= status != FERRY_OK;

@@ -147,7 +147,7 @@ Status deliver_all(const Attachment& attachment, Rma& rma, Ledger& ledger, const
     const std::optional<Rank> rank = held.runners.latest();
     const bool may_have_copies = held.value.holds_task(count) && !held.value.is_repeated;
     if (may_have_copies && rank && only.value_or(*rank) == *rank) by_rank[*rank].push_back(held);
-    are_some_given_up |= held.value.is_finished && held.value.is_repeated;
+    are_some_given_up |= held.value.is_repeated && (held.value.is_finished || held.value.is_lacking);
   };
   Ledger::Head head;
   Status status = ledger.read(head);
