@@ -58,6 +58,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 ## Mended, in whole or as far as the page says
 
 - [An unlock's fence passed the rest of its task's scatter](unlock_skips_rest_of_tasks_scatter.md)
+- [Another thread's fence, or one after a give-back, passed the rest of a scatter](fence_skips_rest_of_other_tasks_scatter.md)
 - [A group's half-done work replaced its save if all members had been replaced](newcomers_save_groups_half_done_work.md)
 - [Fences gave `FERRY_OK` for two copies in one zone, if the other zone was drained](drained_zone_hides_unprotected.md)
 - [A job could not go back to its save if only a dead rank's shard for sums was lost](restore_fails_for_lost_shard_for_sums.md)
@@ -328,6 +329,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [An heir got a rounded sum without `FERRY_ERR_INEXACT`](heir_gets_rounded_sum.md)
 - [An heir missed fenced sums of a segment that the entry point had not named](heir_misses_sums_of_unnamed_segment.md)
 - [Heirs lacked fenced sums, saw writes out of order, and got a rounded sum without a warning](heir_misses_what_a_pool_held_back.md)
+- [Heirs lacked fenced sums that no survivor could deliver](heir_misses_parked_sums_of_repeated_task.md)
 - [A dead process's sum appeared after its newcomer had caught up](late_sum_follows_newcomer.md)
 - [A machine that held back from etcd took its own hold for an absence](hold_renews_itself.md)
 - [A test's two holders outlived their loss of power](holders_outlive_their_loss_of_power.md)

@@ -8,7 +8,7 @@
 
 **Fix.** Every call that writes, locks or unlocks adds its thread's rest first, at the one place where all of them look their target up. If it cannot, the call is refused with `FERRY_ERR_UNREACHABLE`.
 
-**What remains.** The rest belongs to its thread's task. So another thread's fence does not cover it, nor does one after the task has been given back. Both were read, and not run.
+**What remained.** The rest still belonged to its thread's task, which was [another bug](fence_skips_rest_of_other_tasks_scatter.md).
 
 **Cost.** Each write reads one more thread-local word.
 

@@ -22,7 +22,8 @@ add_library(ferry SHARED
   saves/known_disks.cpp
   saves/directory.cpp saves/steps.cpp
   tasks/attempt.cpp tasks/canonical_patch.cpp tasks/ledger.cpp tasks/meeting.cpp
-  tasks/open_tasks.cpp tasks/pool.cpp tasks/pool_ahead.cpp tasks/replay.cpp tasks/resting.cpp tasks/unheard.cpp
+  tasks/open_tasks.cpp tasks/pool.cpp tasks/pool_ahead.cpp tasks/pool_rests.cpp tasks/replay.cpp tasks/resting.cpp
+  tasks/unheard.cpp
   api/collectives.cpp api/job.cpp api/memory.cpp api/saves.cpp api/segments.cpp api/tasks.cpp api/transfers.cpp
   api/distance.cpp api/entry.cpp api/watched.cpp)
 set_source_files_properties(vector_survey.cpp PROPERTIES COMPILE_OPTIONS -O3)

@@ -75,13 +75,17 @@ struct Client {
     const Status status = explain(FERRY_ERR_STATE, "the segment takes only accumulates");
     return entrance.is_behind() ? entrance.turn_away(status) : status;
   }
-  Status before_flush() { return Pool::thread_has_rest() ? pool->add_rest_before_flush() : FERRY_OK; }
+  Status before_flush() { return Pool::has_rests() ? add_rests() : FERRY_OK; }
+  [[gnu::cold, gnu::noinline]] Status add_rests() {
+    const std::shared_lock lock(pool_in_use);
+    return open_pool != 0 ? pool->add_rests_before_flush() : FERRY_OK;
+  }
   Status settle() {
     const Status status = before_flush();
     return status == FERRY_OK ? rma.flusher.settle() : status;
   }
   // What a marked rank writes may be made of bytes that never came, and other ranks' tasks may read it.
-  // Nor may a write, or the fence of an unlock, pass the rest of its thread's scatter.
+  // Nor may a write, or the fence of an unlock, pass the rest of a task's scatter.
   Status before_write() {
     if (before_flush() != FERRY_OK) [[unlikely]]
       return explain(FERRY_ERR_UNREACHABLE, "the task's earlier writes are stuck");

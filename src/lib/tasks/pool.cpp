@@ -18,7 +18,6 @@ std::atomic<std::uint64_t> era;
 struct CurrentWorker {
   std::uint64_t era;
   void* worker;
-  bool has_rest;
 };
 [[gnu::tls_model("initial-exec")]] constinit thread_local CurrentWorker current_worker{};
 
@@ -117,38 +116,6 @@ Status Pool::add(Worker& me, PartialSums* sums, const Write& write, const Patch&
   if (const Status recorded = me.attempt->differs() ? record_difference(me) : FERRY_OK) return recorded;
   return explain(status,
                  "task " + std::to_string(me.held.value.task()) + " adds to other places than when it was last run");
-}
-
-bool Pool::thread_has_rest() { return current_worker.has_rest && thread_has_task(); }
-
-void Pool::add_later(Scatter rest) {
-  find_worker()->rest.emplace(std::move(rest));
-  current_worker.has_rest = true;
-}
-
-Status Pool::add_rest(Worker& me) {
-  if (!me.rest) return FERRY_OK;
-  auto& [sorted, next, model, scale, sums] = *me.rest;
-  Status status = FERRY_OK;
-  for (; status == FERRY_OK && next < sorted.shares().size(); ++next) {
-    const auto& [target, patch] = sorted.shares()[next];
-    status = add(me, sums, {target.shard, model, scale}, patch);
-    if (status == FERRY_ERR_UNREACHABLE || status == FERRY_ERR_NO_MEMORY) return status;
-    if (status == FERRY_ERR_TIMEOUT) status = FERRY_OK;
-  }
-  me.rest.reset();
-  current_worker.has_rest = false;
-  return status;
-}
-
-// Any other error is for the pool's end to give.
-Status Pool::add_rest_before_flush() try {
-  Worker& me = *find_worker();
-  const Status status = add_rest(me);
-  if (status == FERRY_ERR_LOST) (void)keep_warnings(status);
-  return me.rest ? explain(FERRY_ERR_TIMEOUT, "the task's earlier writes are stuck") : FERRY_OK;
-} catch (const std::bad_alloc&) {
-  return explain(FERRY_ERR_TIMEOUT, "the rest of a scatter lacks memory");
 }
 
 // Before the program hears of it, since it may then exit. The next run would find this one's stray parts counted, and
@@ -392,7 +359,7 @@ Status Pool::give_back() {
   const std::lock_guard lock(mutex_);
   Worker* me = find_worker();
   if (me == nullptr) return FERRY_OK;
-  if (me->step == Worker::running) try {
+  if (me->step == Worker::running && !me->is_rest_taken) try {
       Deadline::cut_short(time_to_answer(attachment_.settings()));
       me->held.runners = me->held.runners.given_back();
       if (record_given_back(me->held) == FERRY_OK) (void)ledger_.store(me->held.cell, me->held.value, me->pending);
@@ -412,6 +379,10 @@ void Pool::drop_task() {
 // The cell is left as a failed rank would leave it. The fence that a meeting begins with completes whatever is under
 // way.
 void Pool::give_back(Worker& me) {
+  if (stays_for_rest(me)) {
+    current_worker = {};
+    return;
+  }
   try {
     if (me.step == Worker::running) given_back_.push_back({me.held.cell, me.held.runners.given_back(), me.held.value});
   } catch (const std::bad_alloc&) {
@@ -434,6 +405,7 @@ Status Pool::record_given_back(const HeldTask& held) try {
 }
 
 void Pool::retire(Worker& me) {
+  rests_ -= me.rest.has_value();
   left_open_.take_over(me.open);
   workers_.remove_if([&me](const Worker& worker) { return &worker == &me; });
   resting_.set_at_work(!workers_.empty());
@@ -446,8 +418,8 @@ void Pool::retire(Worker& me) {
 // Gives the calling thread a worker, if there is anything to do.
 bool Pool::hire() {
   for (auto at = workers_.begin(); at != workers_.end();)
-    if (Worker& other = *at++; *other.has_exited) give_back(other);
-  if (meeting_ || is_marked() || (!may_claim() && share_.empty())) return false;
+    if (Worker& other = *at++; other.is_deserted()) give_back(other);
+  if (meeting_ || is_marked() || owes_rest() || (!may_claim() && share_.empty())) return false;
   if (threads_take_turns_ && share_.empty() && !has_idle_cell() && !workers_.empty()) return false;
   if (!std::exchange(has_hired_, true)) earlier_inexact_sums_ = rma_.flusher.inexact_sums();
 
@@ -492,7 +464,9 @@ Status Pool::rest(std::unique_lock<std::mutex>& lock) {
 Status Pool::await_work(std::unique_lock<std::mutex>& lock) {
   if (const Status status = rest(lock)) return status;
   while (!done_ && !hire()) {
-    if (meeting_ || !workers_.empty()) {
+    if (owes_rest()) {
+      if (const Status status = add_rests(lock, &Worker::is_deserted)) return status;
+    } else if (meeting_ || !workers_.empty()) {
       if (attachment_.is_expelled()) return FERRY_ERR_EXPELLED;
       nap(lock);
     } else if (const Status status = meet(lock)) {
@@ -533,7 +507,7 @@ Status Pool::meet(std::unique_lock<std::mutex>& lock) {
 
 Status Pool::leave() {
   std::unique_lock lock(mutex_);
-  while (!workers_.empty()) give_back(workers_.front());
+  for (auto at = workers_.begin(); at != workers_.end();) give_back(*at++);
   ++era;
   share_ = {};
   leaving_ = true;

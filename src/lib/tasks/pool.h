@@ -17,6 +17,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <functional>
 #include <list>
 
 #include "lib/rma/by_target.h"
@@ -64,22 +65,23 @@ class Pool {
   Pool(const Attachment& attachment, Rma& rma, CollectiveHistory& history, Entrance& entrance, Watch& watch, Plan plan,
        Meetings::Room room);
   Pool(const Pool&) = delete;
-  ~Pool() { rma_.parking.close(); }
+  ~Pool() { rma_.parking.close(), rests_ = 0; }
   // For a newcomer, before any other call. Throws std::bad_alloc.
   Status succeed_predecessor(bool has_met);
 
   const Plan& plan() const { return plan_; }
 
   static bool thread_has_task();
-  static bool thread_has_rest();  // See add_later.
   // These three are for the calling thread and its task. ferry.h says what they do.
   Status next(std::int64_t& task);
   Status give_back();
   Status accumulate(PartialSums* sums, const Write& write, const Patch& patch);
-  // These three are for a thread that has a task. It adds the rest before its next write or flush.
-  Status add_rest_before_flush();
+  // These two are for a thread that has a task.
   void add_later(Scatter rest);
   void spoil_run() { find_worker()->attempt->spoil(); }
+  // For any thread, before a write or a flush. pool_rests.cpp says whose rests it adds.
+  static bool has_rests() { return rests_ != 0; }
+  Status add_rests_before_flush();
 
   Status unwatch();
   void run_ahead(std::uint32_t depth) { depth_ = depth; }
@@ -117,19 +119,20 @@ class Pool {
     Cover cover = Cover::ordinary;  // Of its task's sums.
     bool may_run_ahead = false;  // Of its task. A repeat never does, so a task is blamed at most once for a later one.
     std::optional<Attempt> attempt;
-    std::optional<Scatter> rest;
+    std::optional<Scatter> rest;  // Needs the mutex. The thread that has taken it may use all of the worker.
+    bool is_rest_taken = false, is_given_back = false;
     Resumable pending;
     Resting::Lap lap;
     Ledger::Gathering receipts;
     std::shared_ptr<const std::atomic<bool>> has_exited;  // Its thread.
 
+    bool is_deserted() const { return is_given_back || *has_exited; }
     void take(std::list<HeldTask>& from, Step next) { held = from.front(), step = next, from.pop_front(); }
   };
 
   static Worker* find_worker();
   bool is_marked() const { return watch_.failure() != FERRY_OK; }
   Status add(Worker& me, PartialSums* sums, const Write& write, const Patch& patch);
-  Status add_rest(Worker& me);
   Status record_difference(Worker& me);
   Status advance(Worker& me);
   Status enrol(Worker& me);
@@ -151,6 +154,13 @@ class Pool {
   Status find_cell(Worker& me);
   Status clear_cells(OpenTasks& tasks, std::size_t kept);
   Status close_all(OpenTasks& tasks);
+  // These are in pool_rests.cpp. The last four need the mutex.
+  Status add_rest(Worker& me);
+  Status add_shares(Worker& owner);
+  Status take_rest(std::unique_lock<std::mutex>& lock, const std::function<bool(const Worker&)>& is_due);
+  Status add_rests(std::unique_lock<std::mutex>& lock, const std::function<bool(const Worker&)>& is_due);
+  bool stays_for_rest(Worker& me);
+  bool owes_rest() const;
   // These need the mutex.
   void give_back(Worker& me);
   void retire(Worker& me);
@@ -161,6 +171,8 @@ class Pool {
   Status meet(std::unique_lock<std::mutex>& lock);
   bool may_claim() const { return !stopped_ && !spares_itself_ && !came_late_ && !leaving_ && claimed_ < plan_.count; }
   bool has_idle_cell() const { return !given_back_.empty() || !spare_.empty() || !left_open_.is_empty(); }
+
+  static inline std::atomic<std::uint32_t> rests_ = 0;  // Of all workers. One pool is open at a time.
 
   const Attachment& attachment_;
   Rma& rma_;
