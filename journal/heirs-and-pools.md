@@ -38,6 +38,8 @@ record once more as it begins. The plan leaves the record before the tallies go.
 
 It applies only once the program has had an entry point. Sums that stay in one shard of their target never wait, which is so for Halcyon's.
 A task that alternates between a target's shards, or between its hot and cold blocks, pays a round trip each time, as a plain phase does.
+An independent test measured that: 40 tasks of 400 such sums took 0.79 s on loopback, where they had taken 0.09 s. [It is open](../tests/open/entry_point_slows_alternating_sums.sh).
+A task that waits often could send its hot blocks' sums to their homes. That was not built: it would help a few ranks, but thousands would then queue at one home, whereas the waits cost a constant factor.
 
 Two more holes showed on paper, and then in tests:
 
