@@ -54,14 +54,15 @@ int Supervisor::run() {
 }
 
 // A machine that keeps the job's log stays for the others, even when its own nodes have all died. Any other machine
-// stays until it has found that the job goes on, since no other may have a survivor either.
+// stays until it has found that the job goes on, since no other may have a survivor either, and until the log has its
+// ranks' last words.
 bool Supervisor::has_work() {
   if (!nodes_.empty() || !restarts_.empty()) return idle_since_ = kNever, true;
   if (ending_ || is_finished()) return false;
   if (!store_.has_place()) return true;
   idle_since_ = std::min(idle_since_, Clock::now());
   if (!view_.started() || Clock::now() - idle_since_ < kSameBlow) return true;
-  return !look_for_others() || store_.is_needed_by_others(view_);
+  return !look_for_others() || store_.is_needed_by_others(view_) || (has_passed_on_words_ && !store_.is_settled());
 }
 
 bool Supervisor::has_admitted_ranks() const {
@@ -176,7 +177,10 @@ void Supervisor::on_agent_exit(Node& node, Exit exit) {
 
 void Supervisor::pass_on_last_words(NodeId node, const std::optional<LivenessLock>& lock) {
   if (!lock) return;
-  for (const Event& word : take_last_words(*lock, view_.layout().ranks_on(node))) store_.append(word);
+  for (const Event& word : take_last_words(*lock, view_.layout().ranks_on(node))) {
+    store_.append(word);
+    has_passed_on_words_ = true;
+  }
 }
 
 void Supervisor::read_log() {

@@ -139,6 +139,7 @@ class Supervisor {
   Duration waited_{};  // For the job to start.
   Instant waited_until_ = Clock::now();
   Instant idle_since_ = kNever;  // This machine has had no node.
+  bool has_passed_on_words_ = false;
   Instant leftovers_since_ = kNever;
   std::optional<Instant> over_at_;
   bool is_log_gone_ = false;
