@@ -1,7 +1,7 @@
 #!/bin/bash
 # One machine of three is cut off. In a task, rank 2 gets sealed bytes from the machine's other node, and waits for a
 # voucher that cannot come. Another thread keeps writing to the same target. The answers to those are no reason to go
-# on, so the get ends after FERRY_GIVE_UP.
+# on, so the get ends after FERRY_GIVE_UP. The rank holds the error until its pool can be told, when the cut has healed.
 # shellcheck source=tests/support/scene.sh
 source "$(dirname "$0")/../support/scene.sh"
 in_own_namespaces "$@"
@@ -42,5 +42,7 @@ done
 await 90 'grep -q ready log1' || broken "the job has not begun"
 ip link set port1 nomaster
 touch cut
-await 40 'grep -q gave log1' || fail "the get has outlasted FERRY_GIVE_UP"
-! grep -q 'gave FERRY_OK' log1 || fail "the get went without a voucher"
+await 40 'grep -qE "^gave |ferry gave up after FERRY_GIVE_UP" log1' || fail "the get has outlasted FERRY_GIVE_UP"
+ip link set port1 master hub
+await 90 'grep -q "^gave " log1' || fail "the get has not returned, though the cut has healed"
+grep -q '^gave FERRY_ERR_UNREACHABLE' log1 || fail "the get has not given its error"
