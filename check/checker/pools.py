@@ -202,6 +202,7 @@ def _check_error(history: History, pool: Pool, marks: list[Call]):
     last = {(call.rank, call.thread): call for call in sorted(pool.nexts, key=lambda call: call.start)}
     claiming = {call.rank for call in last.values() if call.status != "OK"} & pool.failed
     unfinished = [run for run in pool.runs if run.finished is None]
+    finished = {run.claim.task for run in pool.runs if run.finished}
     in_vain = Counter(run.claim.task for run in unfinished if run.claim.rank not in claiming or run.quit)
     nobody_left = set(history.ranks) - set(pool.end.failed) <= pool.left
     if max(in_vain.values(), default=0) + len(claiming) >= TRIES or nobody_left or not _all_recorded(history, pool):
@@ -209,7 +210,8 @@ def _check_error(history: History, pool: Pool, marks: list[Call]):
 
     def explain(runs: list[Run]) -> bool:
         runners = ({run.claim.rank for run in some} for some in group(runs, lambda run: run.claim.task).values())
-        if _leave_only_the_last(history, pool, claiming | ({run.claim.rank for run in runs} & pool.failed)):
+        in_open_tasks = {run.claim.rank for run in runs if run.claim.task not in finished}
+        if _leave_only_the_last(history, pool, claiming | (in_open_tasks & pool.failed)):
             return True
         return any(_leave_no_spare(history, pool, claiming | (ranks & pool.failed)) for ranks in [set(), *runners])
 
@@ -233,7 +235,7 @@ def _are_two_deaths(history: History, pool: Pool, victims: set[int]) -> bool:
 
 
 def _leave_only_the_last(history: History, pool: Pool, victims: set[int]) -> bool:
-    """Two died with any tasks. One rank was left; or one node, if a node was among the two."""
+    """Two died with tasks that nobody finished. One rank was left; or one node, if a node was among the two."""
     survivors = set(history.ranks) - set(pool.end.failed)
     one_node = len({history.node_of[rank] for rank in survivors}) == 1
     is_last = len(survivors) == 1 or (one_node and bool(_crashed_nodes(history, pool, victims)))

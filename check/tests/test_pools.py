@@ -222,6 +222,15 @@ class Pools(Story):
         self.end("TASK", failed=[0, 1])
         self.breaks("task-error")
 
+    def test_a_death_counts_no_more_once_its_task_is_finished(self):
+        for node in 0, 1, 3:
+            self.crash(node, 3)
+        self.next(2, 4, 0)
+        self.end("TASK", failed=[0, 1, 3])
+        self.breaks()
+        self.next(2, 5, 1)
+        self.breaks("task-error")
+
     def test_a_loss_that_it_tells_at_its_end_excuses_no_earlier_flush(self):
         self.crash(3, 3)
         self.write(0, 7, version=1, segment="unmirrored")
