@@ -123,12 +123,14 @@ bool PoolUser::has_cause(ferry_status status) const {
 // The job has gone on without this rank, and may have freed what it still uses.
 bool PoolUser::is_out() const { return threads_.is_run_over() || has_failed(process_); }
 
-// A rank that fails may have been handed a task that its program never saw, and each may have held the same one.
+// A rank that fails may have been handed a task that its program never saw, and each death may have met the same one.
+// The ranks of a node that crashes end by one event, and are one death.
 bool PoolUser::may_leave_tasks_undone() const {
-  const auto failed =
-      std::ranges::count_if(cluster_.processes, [this](const Process& some) { return has_failed(some); });
+  std::set<std::uint32_t> deaths;
+  for (const Process& some : cluster_.processes)
+    if (has_failed(some)) deaths.insert(cluster_.end_of(some));
   const std::uint32_t allowed = script_.has_unmirrored_output() ? 1 : kMostAttempts;
-  if (std::ranges::any_of(record_.given_back, [&](std::uint32_t times) { return times + failed >= allowed; }))
+  if (std::ranges::any_of(record_.given_back, [&](std::uint32_t times) { return times + deaths.size() >= allowed; }))
     return true;
   for (std::int64_t task = 0; task < std::ssize(script_.tasks); ++task)
     if (may_spare_the_last(task)) return true;
@@ -137,17 +139,20 @@ bool PoolUser::may_leave_tasks_undone() const {
   });
 }
 
-// Two ranks that may have had unfinished tasks have failed. Then only one was left. Or else one of the two went with its
-// node, and only one node was left; or both may have had this task, and the job could not spare another node.
+// Two ranks that may have had unfinished tasks have failed, and not by one crash. Then only one was left. Or else one of
+// the two went with its node, and only one node was left; or both may have had this task, and the job could not spare
+// another node.
 bool PoolUser::may_spare_the_last(std::int64_t task) const {
   const auto victims_by = [&](std::uint32_t failures, bool of_any_task) {
     std::set<Rank> victims;
-    for (const Process* asker : record_.asking)
-      if (cluster_.end_of(*asker) <= failures) victims.insert(asker->rank);
+    std::set<std::uint32_t> deaths;
+    const auto add = [&](const Process& some) {
+      if (cluster_.end_of(some) <= failures) victims.insert(some.rank), deaths.insert(cluster_.end_of(some));
+    };
+    for (const Process* asker : record_.asking) add(*asker);
     for (const auto& [begun, runner] : record_.runs)
-      if (cluster_.end_of(*runner) <= failures && (begun == task || (of_any_task && !record_.finished.contains(begun))))
-        victims.insert(runner->rank);
-    return victims;
+      if (begun == task || (of_any_task && !record_.finished.contains(begun))) add(*runner);
+    return deaths.size() >= 2 ? victims : std::set<Rank>{};
   };
   const View& view = cluster_.view();
   const auto has_lost_node = [&](Rank rank) { return view.node(view.layout().home(rank)).failed_at != 0; };
