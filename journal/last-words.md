@@ -68,3 +68,15 @@ Crashes and pauses of whole nodes still meet watched pools. `--watched-pools` ta
 |---|---|
 | Excuse the late error, or the vanished machine with only `FERRY_TIMEOUT` set | The check may excuse no more than it did |
 | Rest the load in those pools | The rule on takeovers judges no fault in which the load rests |
+
+## Tests that had become weaker
+
+An independent test judged five of the changed tests to be weaker without need. Four are strict again, and none of those has caught the product.
+
+| What it found | Now |
+|---|---|
+| No blackout ran under the default settings | `stories.blackout_spares_job_by_default` has the steps and settings of b208ffd2's story |
+| `sealed_get_in_task_never_gives_up` took the notice "ferry gave up" for the get's return | It heals the cut after that notice, and demands `FERRY_ERR_UNREACHABLE`. The pool stays watched, since only then does the get repeat itself |
+| The check excused `FERRY_ERR_TASK` by deaths in tasks that were later finished | Those no longer count towards sparing the last rank or node |
+| The simulator took one crash of a node with two ranks for two deaths | Ranks that end by one event are one death, also among a task's three attempts |
+| The turns keep cuts, paused agents and outages from watched pools under every rule, though only `deadline` needs that | A known issue. A run of `--watched-pools` that must break only `deadline` was not tried: its faults land by timing, so it could fail by chance |
