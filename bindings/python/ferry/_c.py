@@ -153,6 +153,7 @@ _PARAMETERS = {
     "tasks_begin": [c_int64, _handle, c_int, _handle],
     "tasks_next": [Handle, POINTER(c_int64)],
     "tasks_give_back": [Handle],
+    "tasks_revoke_give_backs": [Handle],
     "tasks_stop": [Handle],
     "tasks_progress": [Handle, POINTER(TasksReport)],
     "tasks_end": [Handle],

@@ -19,11 +19,19 @@ _lock = threading.Lock()
 _failed_in = None  # The id of this process, from fail() until it has left the job. A child is in no job.
 
 
+@atexit.register
+def _blame_tasks() -> None:
+    """A loop cannot tell a `break` from the exception that goes on to end its rank."""
+    for pool in list(_c.open_pools):
+        lib.ferry_tasks_revoke_give_backs(pool._handle)
+
+
 def fail(*, by_exit):
     """`by_exit` is for a process whose exit waits for the others, as MPI_Finalize does."""
     global _failed_in
     if lib.ferry_rank() < 0:
         return
+    _blame_tasks()
     lib.ferry_fail()
     _failed_in = os.getpid()
     timer = threading.Timer(GRACE_SECONDS, leave)

@@ -11,6 +11,10 @@ extern "C" {
 // find that the rank has failed. Its threads may go on making calls all the while.
 void ferry_fail();
 
+// For a rank that is about to fail or exit. A loop gives its task back also when an exception leaves it, and if that
+// ends the rank, the task was at a death after all.
+ferry_status ferry_tasks_revoke_give_backs(ferry_tasks pool);
+
 // The calling thread's waits for requests and values end with a timeout once Ctrl-C has come, if that would raise.
 // `take` says whether it has come, and makes Python forget it. `give_back` undoes that.
 void ferry_hear_ctrl_c(int (*would_raise)(), int (*take)(), void (*give_back)());

@@ -1,5 +1,6 @@
 // The C interface: pools of tasks.
 #include "lib/api/collective.h"
+#include "lib/api/for_python.h"
 #include "lib/api/segments.h"
 #include "lib/api/watched.h"
 #include "lib/collectives/allocation.h"
@@ -304,6 +305,10 @@ ferry_status ferry_tasks_run_ahead(ferry_tasks pool, int depth) {
 
 ferry_status ferry_tasks_give_back(ferry_tasks pool) {
   return with_pool(__func__, pool, [](Pool& open) { return open.give_back(); });
+}
+
+ferry_status ferry_tasks_revoke_give_backs(ferry_tasks pool) {
+  return with_pool(__func__, pool, [](Pool& open) { return open.revoke_give_backs(), FERRY_OK; });
 }
 
 ferry_status ferry_tasks_stop(ferry_tasks pool) {

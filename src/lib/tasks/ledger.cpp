@@ -216,11 +216,13 @@ Status Ledger::read(std::uint64_t first, std::span<HeldTask> cells) {
   return FERRY_OK;
 }
 
-Status Ledger::count_victims(const Head& head, std::uint64_t count, bool& has_waited, Victims& victims) {
+Status Ledger::count_victims(const Head& head, std::uint64_t count, bool is_meeting, bool& has_waited,
+                             Victims& victims) {
   Status status = FERRY_OK;
   holds_despite_warnings(attachment_, has_waited, [&] {
     victims = {};
     status = for_each_cell(head, [&](const HeldTask& held) {
+      if (!is_meeting && held.runners.may_be_in_hand(attachment_)) return;
       if (held.value.holds_task(count) && !held.value.is_finished) held.runners.add_victims(attachment_, victims);
     });
     return status == FERRY_OK && victims.leave_only_the_last(attachment_);

@@ -71,8 +71,9 @@ class Ledger {
     return FERRY_OK;
   }
 
-  // Of all unfinished tasks. It gives a warning the time to arrive, as Runners::condemn does.
-  Status count_victims(const Head& head, std::uint64_t count, bool& has_waited, Victims& victims);
+  // Of all unfinished tasks; outside a meeting, only of those that no living rank may have in hand.
+  // It gives a warning the time to arrive, as Runners::condemn does.
+  Status count_victims(const Head& head, std::uint64_t count, bool is_meeting, bool& has_waited, Victims& victims);
 
   // These may be called again after FERRY_ERR_UNREACHABLE.
   Status record_mark(Status failure);  // After FERRY_OK, a survey finds that or the ledger lost.

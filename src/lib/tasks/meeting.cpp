@@ -5,7 +5,7 @@
 namespace ferry {
 namespace {
 
-constexpr std::uint64_t kSomeStopped = 1, kSomeGaveBack = 2;  // Flags of the rounds.
+constexpr std::uint64_t kSomeStopped = 1, kSomeGaveBack = 2, kSomeAreWatched = 4;  // Flags of the rounds.
 constexpr std::size_t kOrphansAtOnce = 256;
 
 }  // namespace
@@ -29,13 +29,20 @@ Meetings::Room::Room(const Attachment& attachment) : words(sizeof(Survey) / 8 + 
   share.reserve(kOrphansAtOnce);
 }
 
-// A healthy pool needs only the first round.
+// A healthy pool needs only the first round, and one for marks. Other threads' calls can fail during the first, while
+// other ranks still run tasks.
 Status Meetings::meet(Rounds& rounds, const Report& mine, std::span<const HeldTask>& share) {
-  rounds.flags = (mine.stopped ? kSomeStopped : 0) | (mine.gave_back ? kSomeGaveBack : 0);
-  std::uint64_t highest[] = {mine.claimed, mark_of(raw(attachment_.rank()), mine.failure), shared_out_};
+  rounds.flags = (mine.stopped ? kSomeStopped : 0) | (mine.gave_back ? kSomeGaveBack : 0) |
+                 (mine.watch.is_on() ? kSomeAreWatched : 0);
+  const auto own_mark = [&] { return mark_of(raw(attachment_.rank()), mine.watch.failure()); };
+  std::uint64_t highest[] = {mine.claimed, own_mark(), shared_out_};
   auto& [claimed, mark, shared_out] = highest;
   if (const Status status = rounds.run(Combine::max, std::as_writable_bytes(std::span(highest)))) return status;
   shared_out_ = shared_out;
+  if ((rounds.flags & kSomeAreWatched) != 0) {
+    mark = std::max(mark, own_mark());
+    if (const Status status = rounds.run(Combine::max, std::as_writable_bytes(std::span(&mark, 1)))) return status;
+  }
   if ((rounds.flags & kSomeGaveBack) != 0) {
     retaken_ = mine.retaken;
     if (const Status status = rounds.run(Combine::sum, std::as_writable_bytes(std::span(&retaken_, 1)))) return status;
@@ -130,7 +137,7 @@ Status Meetings::read_orphans(Survey& survey) {
   };
   if (status == FERRY_OK) status = ledger_.for_each_cell(head, consider);
   if (status == FERRY_OK && victims.leave_only_the_last(attachment_))
-    status = ledger_.count_victims(head, count_, has_waited, victims);
+    status = ledger_.count_victims(head, count_, true, has_waited, victims);
   if (status == FERRY_OK) status = ledger_.read_standings(survey.mark, survey.vanished);
   if (status == FERRY_ERR_EXPELLED) return status;
   survey.has_several_victims = victims.are_several();
@@ -150,7 +157,7 @@ Meetings::Verdict Meetings::blame_mark(std::uint64_t mark, const Report& mine) c
   const auto rank = std::uint32_t(mark);
   Verdict verdict{failure == FERRY_ERR_LOST ? FERRY_ERR_LOST : FERRY_ERR_TASK};
   std::snprintf(verdict.reason, sizeof verdict.reason, "%s of rank %u gave %s while the pool was open; %s",
-                rank == raw(attachment_.rank()) ? mine.failed_call : "a call", rank, ferry_status_name(failure),
+                rank == raw(attachment_.rank()) ? mine.watch.failed_call() : "a call", rank, ferry_status_name(failure),
                 kHowToUnwatch);
   return verdict;
 }

@@ -17,8 +17,7 @@ class Meetings {
     bool willing;    // It is still in the loop, and would run orphans.
     bool stopped;    // It has asked for no new tasks.
     bool gave_back;  // It, or the process that it replaces, may have left a task in a cell.
-    Status failure;  // That has marked it, if any.
-    const char* failed_call;
+    const Watch& watch;
     std::uint64_t claimed;
     std::uint64_t retaken;  // Tasks that it gave back, and then ran again itself.
   };

@@ -231,7 +231,7 @@ Status Pool::weigh_deaths() {
     Victims victims;
     bool has_waited = false;
     Status status = ledger_.read(head);
-    if (status == FERRY_OK) status = ledger_.count_victims(head, plan_.count, has_waited, victims);
+    if (status == FERRY_OK) status = ledger_.count_victims(head, plan_.count, false, has_waited, victims);
     if (status != FERRY_OK) return status == FERRY_ERR_LOST ? FERRY_OK : status;
     if (victims.leave_only_the_last(attachment_)) spares_itself_ = true;
   }
@@ -371,6 +371,18 @@ Status Pool::give_back() {
   return FERRY_OK;
 }
 
+void Pool::revoke_give_backs() {
+  const std::lock_guard lock(mutex_);
+  if (meeting_) return;
+  Deadline::cut_short(time_to_answer(attachment_.settings()));
+  for (HeldTask& held : given_back_) {
+    held.runners = held.runners.given_back(false);
+    Resumable pending;
+    if (record_given_back(held) == FERRY_OK) (void)ledger_.store(held.cell, held.value, pending);
+    rma_.requests.abandon(pending.request);
+  }
+}
+
 void Pool::drop_task() {
   const std::lock_guard lock(mutex_);
   if (Worker* me = find_worker()) give_back(*me);
@@ -477,8 +489,7 @@ Status Pool::await_work(std::unique_lock<std::mutex>& lock) {
 }
 
 Status Pool::meet(std::unique_lock<std::mutex>& lock) {
-  const Meetings::Report mine{!leaving_, stopped_, gave_back_, watch_.failure(), watch_.failed_call(),
-                              claimed_,  retaken_};
+  const Meetings::Report mine{!leaving_, stopped_, gave_back_, watch_, claimed_, retaken_};
   Rounds rounds(attachment_, rma_, history_, plan_.hidden->team, kMeetingSignature);
   std::span<const HeldTask> share;
   meeting_ = true;

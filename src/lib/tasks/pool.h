@@ -83,6 +83,7 @@ class Pool {
   static bool has_rests() { return rests_ != 0; }
   Status add_rests_before_flush();
 
+  void revoke_give_backs();  // Those runs then count if the rank dies. It waits only briefly.
   Status unwatch();
   void run_ahead(std::uint32_t depth) { depth_ = depth; }
   // These three are for the Watch, and as in Ledger.

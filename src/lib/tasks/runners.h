@@ -42,6 +42,13 @@ class Runners {
     return runs_[0].rank_after == 0 ? std::nullopt : std::optional(Rank{runs_[0].rank_after - 1U});
   }
 
+  // Whether its latest run may be under way, or finished. A cell does not tell a newcomer from its predecessor.
+  bool may_be_in_hand(const Attachment& judge) const {
+    if (!latest() || runs_[0].was_given_back || Victims::is_vacant(judge, *latest())) return false;
+    const std::uint32_t stay = node_of(judge, *latest()).stay;
+    return stay != 0 && stay % kStays == runs_[0].stay;
+  }
+
   // These need every run to be over.
   Runners joined_by(const Attachment& me) const {
     Runners next;
@@ -54,9 +61,9 @@ class Runners {
     }
     return next;
   }
-  Runners given_back() const {
+  Runners given_back(bool is_so = true) const {
     Runners next = *this;
-    next.runs_[0].was_given_back = true;
+    next.runs_[0].was_given_back = is_so;
     return next;
   }
   bool condemn(const Attachment& judge, bool& has_waited) const {

@@ -11,11 +11,14 @@ namespace ferry {
 class Victims {
  public:
   static bool is_gone(const Attachment& judge, Rank rank) { return judge.has_failed(rank, UINT32_MAX); }
+  static bool is_vacant(const Attachment& judge, Rank rank) {
+    return is_gone(judge, rank) && judge.is_dead(rank);  // A newcomer is only the first.
+  }
   // How many ranks live, if all of them are on the judge's node. Otherwise 0.
   static std::uint32_t ranks_on_last_node(const Attachment& judge) {
     std::uint32_t living = 0;
     for (std::uint32_t rank = 0; rank < judge.ranks(); ++rank) {
-      if (is_gone(judge, Rank{rank}) && judge.is_dead(Rank{rank})) continue;  // A newcomer is only the first.
+      if (is_vacant(judge, Rank{rank})) continue;
       if (judge.memory().entry(Rank{rank}).home != judge.memory().shape().node) return 0;
       ++living;
     }

@@ -1,0 +1,20 @@
+# A Python task that raised ended every rank
+
+**Found by** an independent test of [recorded give-backs](several_bad_tasks_end_job.md). No release had it.
+
+**How it showed.** One task raised an exception that nobody caught. It ended three ranks in turn, and the memory with them.
+
+**Cause.** A loop that is left gives its task back, and a run that was given back counts as no death. A generator cannot tell `break` from an exception.
+
+**Fix.** A Python rank that fails by an exception in its session, or exits with a pool open, first revokes its give-backs since the last meeting.
+
+| Option that lost | Why |
+|---|---|
+| Record Python's give-backs only at the next meeting | A `break` and a later accident would count as a death in a task again |
+| Count give-backs once two ranks have died after them | It would cover C too, but two accidents would then fail a pool, which the independent check forbids |
+
+**Test.** `stories.raising_task_ends_job_of_three`.
+
+**Cost.** Such a rank waits for the ledger as long as a give-back does.
+
+**What remains.** A program that answers a bad task by giving it back and ending at once ends every rank: in C by any exit, and in Python by `os._exit` outside the loop.
