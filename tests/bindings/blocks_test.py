@@ -119,6 +119,49 @@ class Ownership(unittest.TestCase):
             ferry.barrier()
             assert_array_equal(count, [5])
 
+    def test_a_waiter_for_a_mutex_in_the_block_is_no_writer(self):
+        cases = itertools.product((True, False), (0, 3), ("read", "look", "store", "get", "meddle"))
+        for mirrored, owner, use in cases:
+            with self.subTest(mirrored=mirrored, owner=owner, use=use), ferry.alloc(3, np.int64, mirrored=mirrored) as segment:
+                record, mutex = segment[owner], segment[owner][0]
+                if self.me == 0:
+                    with mutex.locked():
+                        with (self.conflict() if use == "meddle" else contextlib.nullcontext(),
+                              record.access(write=use != "read") as array):
+                            message()
+                            message()
+                            if use not in ("read", "look"):
+                                array[1] = 5
+                            if use == "get":
+                                record.get()
+                        self.assertNotEqual(mutex.get() >> 56 & 7, 0, "the block has wiped the mark")
+                else:
+                    message()
+                    while self.me == 2 and mutex.get() >> 56 & 7 == 0:
+                        time.sleep(0.001)
+                    if self.me == 2 and use == "meddle":
+                        record[2].put(7)
+                        ferry.fence()
+                    with ThreadPoolExecutor(1) as threads:
+                        if self.me == 1:
+                            waiter = threads.submit(lambda: (mutex.lock(), mutex.unlock()))
+                        message()
+                    if self.me == 1:
+                        waiter.result()
+                ferry.barrier()
+                assert_array_equal(record, [0, 5 * (use in ("store", "get")), 7 * (use == "meddle")])
+
+    def test_data_that_looks_like_a_mutex_has_no_mark(self):
+        for mine, theirs in self.parts(2, np.uint64):
+            mine[0].put(0x88 << 56)
+            ferry.barrier()
+            with self.conflict(), mine.access(write=True) as array:
+                array[1] = 1
+                message()
+                theirs[0].put(0x89 << 56)
+                ferry.fence()
+                message()
+
     def test_a_snapshot_owns_nothing(self):
         with ferry.array(np.arange(8)) as a, ferry.alloc(1) as segment:
             with a.local_tiles(snapshot=True) as [(index, tile)], segment[self.me].access(snapshot=True) as array:

@@ -71,7 +71,7 @@ Status Accesses::begin(const Target& target, std::size_t offset, std::size_t byt
     if (const Status status = open_in_copy(access, path)) return status;
   }
   if (conflict)
-    access.block = std::make_unique<Block>(rma_, target, access.range, access.start, access.writes(), *conflict);
+    access.block = std::make_unique<Block>(attachment_, rma_, target, access.range, access.start, access.writes(), *conflict);
 
   const std::lock_guard lock(mutex_);
   if (access.copy) {
@@ -253,7 +253,7 @@ Status Accesses::put_back(Access& access) {
 Status Accesses::end_block(Access& access) {
   Block& block = *access.block;
   const ShardId shard = access.range.shard;
-  const Status status = block.end(attachment_);
+  const Status status = block.end();
   if (status == FERRY_ERR_UNREACHABLE || status == FERRY_ERR_NO_MEMORY || !block.has_overruled_in_vain()) return status;
   if (const Status waited = await_applied(shard, true)) return refuse_if_timed_out(waited, attachment_, shard);
   block.restore_warnings();

@@ -2,6 +2,7 @@
 //
 // A block that finds other bytes has a conflict, and puts nothing more. One that ends without a conflict has had the
 // same effect on each piece as if it had got, changed and put that piece in one step, at its end.
+// A waiter's mark on a held mutex (mutex_swap.h) is no write. The block takes it over, and so puts it back too.
 //
 // The caller has the turn of the range that it names (accesses.h). Calls on other bytes may run meanwhile.
 #pragma once
@@ -17,7 +18,8 @@ namespace ferry {
 class Block {
  public:
   // `copy` has the bytes of the range, just fetched. `conflict` is set to 1 when one is found. Throws std::bad_alloc.
-  Block(Rma& rma, const Target& target, const PartRange& range, const std::byte* copy, bool writes, int& conflict);
+  Block(const Attachment& attachment, Rma& rma, const Target& target, const PartRange& range, std::byte* copy,
+        bool writes, int& conflict);
 
   bool has_conflict() const { return std::atomic_ref(conflict_).load() != 0; }
   // Only of a block that writes. One that reads expects its copy. The rank's own writes must be applied here too.
@@ -39,25 +41,32 @@ class Block {
   Status put_early(const PartRange& element);
   // Checks each piece without stores, and has the primary check and put each of the others. It waits for the answers.
   // After FERRY_ERR_UNREACHABLE or FERRY_ERR_NO_MEMORY it must be called again, and goes on where it was.
-  Status end(const Attachment& attachment);
+  Status end();
 
  private:
   struct Put {
+    PartRange may_repeat;  // Empty if it is early, since the rank's own writes have followed it.
     RequestId request{};
     std::int64_t was_refused = 0;
   };
   bool has_stores(const PartRange& some);
-  Status put(const PartRange& piece);
+  bool ends_held_mutex(std::uint64_t offset);
+  bool has_held_mutex(const PartRange& some);
+  bool take_marks(const PartRange& some, const std::byte* found);
+  Status compare(const PartRange& some);
+  Status put(const PartRange& piece, bool is_early = false);
+  Status settle_refusal(const PartRange& piece);
   Bytes copied(const PartRange& some) const { return {copy_ + (some.begin - range_.begin), some.size()}; }
   Bytes expected(const PartRange& some) {
     return expected_.empty() ? copied(some) : Bytes(expected_at(some.begin), some.size());
   }
   void note_conflict() { std::atomic_ref(conflict_).store(1); }
 
+  const Attachment& attachment_;
   Rma& rma_;
   const Target target_;
   const PartRange range_;
-  const std::byte* const copy_;
+  std::byte* const copy_;
   std::vector<std::byte> expected_;
   int& conflict_;
   std::uint64_t owned_from_ = range_.begin;  // The end has dealt with the bytes before, so others may write them.

@@ -29,6 +29,16 @@ class MutexWord {
   // Any number at all, if it was locked in another segment.
   std::uint32_t incarnation(SegmentId segment) const { return ((bits_ >> kTagAt) - tag_of(segment)) % kTags; }
   Rank rank() const { return Rank(bits_ % (1 << kSeatAt)); }
+  // This node may not have heard of the holder's last few predecessors yet. Each of those took a launch and a death.
+  bool is_copy(const Attachment& attachment, SegmentId segment) const {
+    constexpr std::uint32_t kMostUnheardOf = 64;
+    if (!attachment.expects_newcomers() || raw(rank()) >= attachment.ranks()) return incarnation(segment) != 0;
+    return incarnation(segment) > attachment.memory().entry(rank()).ended + kMostUnheardOf;
+  }
+  // Whether a rank of this job has locked it in that segment. Data hardly ever passes: about 40 bits must fit.
+  bool is_held_in(const Attachment& attachment, SegmentId segment) const {
+    return is_locked() && raw(rank()) < attachment.ranks() && !is_copy(attachment, segment);
+  }
 
  private:
   static constexpr int kSeatAt = 20, kTagAt = 32;

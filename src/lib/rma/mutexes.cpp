@@ -93,7 +93,7 @@ Status Mutexes::acquire(const Target& target, std::size_t offset, Seats::iterato
     if (!is_done(status)) return status;
     old = MutexWord(old).value();
     const MutexWord found = MutexWord::read(old, attachment_.ranks());
-    const bool is_copy = this->is_copy(found, segment);
+    const bool is_copy = found.is_copy(attachment_, segment);
     if (old == expected && old == 0) return status;
     if (old == expected)
       return explain_if_possible(FERRY_ERR_RANKS_FAILED, [&] {
@@ -145,14 +145,6 @@ Status Mutexes::acquire(const Target& target, std::size_t offset, Seats::iterato
   }
 } catch (const std::bad_alloc&) {
   return FERRY_ERR_NO_MEMORY;
-}
-
-// This node may not have heard of the holder's last few predecessors yet. Each of those took a launch and a death.
-bool Mutexes::is_copy(MutexWord word, SegmentId segment) const {
-  constexpr std::uint32_t kMostUnheardOf = 64;
-  if (!attachment_.expects_newcomers() || raw(word.rank()) >= attachment_.ranks())
-    return word.incarnation(segment) != 0;
-  return word.incarnation(segment) > attachment_.memory().entry(word.rank()).ended + kMostUnheardOf;
 }
 
 // Undoing puts back what was there, so that whoever comes next is still told of a holder that failed.

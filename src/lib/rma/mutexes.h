@@ -55,7 +55,6 @@ class Mutexes {
   MutexWord word_of(const Key& key) const {
     return {std::get<0>(key), std::get<3>(key), attachment_.rank(), attachment_.incarnation()};
   }
-  bool is_copy(MutexWord word, SegmentId segment) const;
 
   const Attachment& attachment_;
   Rma& rma_;
