@@ -618,7 +618,8 @@ ferry_status ferry_pointer(ferry_address at, void** pointer);
  *    thread must call ferry_unlock until it gives another status. */
 ferry_status ferry_lock(ferry_address mutex);
 ferry_status ferry_unlock(ferry_address mutex);
-/* As ferry_lock, but it waits for no live holder. *taken says whether the call took the mutex, whatever the status. */
+/* As ferry_lock, but it waits for no live holder, and gives way to a thread of its rank that has waited for long.
+ * *taken says whether the call took the mutex, whatever the status. */
 ferry_status ferry_try_lock(ferry_address mutex, int* taken);
 
 /* ---- Counters ---- */

@@ -38,6 +38,19 @@ Both kinds of norm make the same three calls, and read the array through a point
 Ending the job in the second case would refuse nearly every norm in a group, for which a program has no other way. For the world's array it has one, which
 ComEx needs too: make the world the default. Seeking the caller's term among each array's elements would take a pass over all of them, and fail for sums, ghost cells and zeros.
 
+**Nor is it exact for a group's array while the world is the default.** Its norm then [includes the other groups' arrays](../tests/open/ga_norm_of_group_beside_default.sh),
+as in b208ffd2 and ComEx. An independent test showed that, so we read `pnga_norm1` and `pnga_norm_infinity` again. Both sync the default group, walk the
+rank's own blocks without any call of ARMCI, reduce one number, and sync again. We built none of these ways to learn the array:
+
+| Option | Against |
+|---|---|
+| Define `pnga_norm1` or the iterator in `libarmci` | Global Arrays is usually a static archive, and its own definitions then win in silence |
+| `--wrap` in our flags for the linker | It misses a shared Global Arrays, and every build that names only `-larmci`. It also ties us to the width of that build's `Integer` |
+| Choose the group if only groups have arrays, or end the job if any has | `GA_Dgop` of one number between two syncs makes the very same calls, and means the world. Right programs would go wrong, or end |
+| Read the caller's name from the stack | It needs symbols, and would still not give the array |
+
+The cure belongs in Global Arrays: `pnga_pgroup_gop` with the array's group. Until then a program makes that group the default, which is always right.
+
 **Meetings now compare their purposes,** so that a wrong reading ends the job and mixes nothing. In shared memory that is one more word.
 Through MPI it is a reduction of 16 bytes, which takes the place of a barrier, or runs beside the values. A broadcast, a selection and
 a product of floats begin with a meeting, as they do in ComEx. A broadcast's length is not compared, since receivers may name a larger buffer.

@@ -28,5 +28,9 @@ was saved while locked, where one in 128 did. Words of earlier saves have the sh
 
 **Threads** of a rank share what they have seen of a hold. One that waits behind another used to give up on that one's word, which could be 250 ms old. It now looks for itself first.
 
+**A mark changes a word that was constant while held.** That [gave Python's blocks conflicts](bugs/waiter_conflicts_with_holders_block.md), which we had not foreseen.
+And a put or a write access that includes the word puts back the old mark, so such a holder [can still shut waiters out](../tests/open/put_over_held_mutex_shuts_out_waiter.sh).
+Mending that would make every put look for held mutexes. [Two other ways to shut them out](bugs/second_mutex_or_try_shuts_out_waiter.md) are closed.
+
 **What stays.** [A slow answer at the end of a long wait](../tests/open/late_lock_blames_slow_node.sh) still fails a lock: it cannot be told from a pause
 that began under the same hold, where the lock must end on time. And waiters still poll, so [a slow mutex is asked for more often](../tests/open/slow_mutex_is_asked_for_more_often.sh).

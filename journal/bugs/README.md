@@ -102,6 +102,8 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Global Arrays' norms and its barrier of ghost cells mixed two groups](ga_norm_mixes_groups.md)
 - [The check blamed a lock that missed a change of hands](check_misses_unseen_change_of_hands.md)
 - [A rank that locked again and again shut the others out of GA_Lock](relocking_rank_shuts_out_ga_lock.md)
+- [A waiter for a mutex gave the holder's block a conflict](waiter_conflicts_with_holders_block.md)
+- [A second mutex, or a thread that only tried, still shut a waiter out](second_mutex_or_try_shuts_out_waiter.md)
 - [A fence with a warning confirmed writes without the right to](warning_lets_cut_off_fence_confirm.md)
 - [Built at -O2, a packed get tore a word that was being stored](packed_get_tears_word.md)
 - [Fortran's gathers and scatters refused a matrix with one element for each address](fortran_gather_refuses_matrix.md)

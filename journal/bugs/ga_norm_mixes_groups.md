@@ -14,6 +14,7 @@ And nothing compared what the ranks had met for.
 or nothing. It also syncs the world from within groups, which a copy of ComEx's rule would break. `armci.mixup.*` has the comparison.
 
 **Attack.** An independent test found that the fix spoilt the norm of the world's array under a default group. That is mended only while the group has no array itself.
+Another found the first symptom again where the groups' arrays are made with `GA_Set_pgroup` and the world stays the default. That is [still open](../../tests/open/ga_norm_of_group_beside_default.sh).
 
 **Cost.** A broadcast waits for all members. A program that calls those six itself, under a default group, must name the world if it means that.
 

@@ -120,9 +120,9 @@ class Ownership(unittest.TestCase):
             assert_array_equal(count, [5])
 
     def test_a_waiter_for_a_mutex_in_the_block_is_no_writer(self):
-        cases = itertools.product((True, False), (0, 3), ("read", "look", "store", "get", "meddle"))
-        for mirrored, owner, use in cases:
-            with self.subTest(mirrored=mirrored, owner=owner, use=use), ferry.alloc(3, np.int64, mirrored=mirrored) as segment:
+        uses = "read", "look", "store", "get", "meddle"
+        for mirrored, owner, use in itertools.product((True, False), (0, 3), uses):
+            with ferry.alloc(3, np.int64, mirrored=mirrored) as segment:
                 record, mutex = segment[owner], segment[owner][0]
                 if self.me == 0:
                     with mutex.locked():

@@ -349,6 +349,50 @@ TEST_F(AWaiter, KeepsTheHolderAwayUntilEveryWaiterCouldHaveAsked) {
   }
 }
 
+// The second mutex is marked by hand, and unlocked last.
+TEST_F(AWaiter, KeepsTheHolderAwayThoughAnotherMutexIsMarkedToo) {
+  launch("10s");
+  const ferry_address other = {job->allocate(8), 0, 0};
+  hold();
+  job->start(1, [mutex = mutex] {
+    EXPECT_OK(lock_patiently(mutex));
+    unlock(mutex);
+  });
+  await_highest_mark();
+  job->on(0, [mutex = mutex, other] {
+    EXPECT_OK(lock_patiently(other));
+    put(other, get(other) | int64_t{1} << 56), flush(0);
+    const auto still_held = std::chrono::steady_clock::now();
+    unlock(mutex), unlock(other);
+    EXPECT_OK(lock_patiently(mutex));
+    EXPECT_GE(std::chrono::steady_clock::now() - still_held, 500ms);
+    unlock(mutex);
+  });
+  job->finish(1);
+}
+
+TEST(Mutexes, AThreadThatTriesAgainAndAgainLetsItsSiblingIn) {
+  Job job({.nodes = 2, .ranks_per_node = 1});
+  const ferry_address mutex = {job.allocate(8, {.unmirrored = true}), 0, 0};
+  job.on(0, [=] {
+    await_in_place(mutex);
+    std::atomic<bool> was_in = false;
+    EXPECT_OK(lock_patiently(mutex));
+    std::jthread sibling([&] {
+      EXPECT_OK(lock_patiently(mutex));
+      was_in = true;
+      unlock(mutex);
+    });
+    for (int holds = 0; holds < 100 && !was_in; ++holds) {
+      std::this_thread::sleep_for(100ms);
+      unlock(mutex);
+      for (int taken = 0; !taken;) ASSERT_TRUE(is_done(patiently([&] { return ferry_try_lock(mutex, &taken); })));
+    }
+    EXPECT_TRUE(was_in);
+    unlock(mutex);
+  });
+}
+
 TEST(Mutexes, OneThatAnEarlierVersionSavedWhileLockedIsTakenOver) {
   Job job(without_failover(2));
   const ferry_address mutex = {job.allocate(8), 0, 0};

@@ -30,6 +30,7 @@ Status Mutexes::lock(const Target& target, std::size_t offset, bool* is_busy) {
   // Its next unlock must not be taken for the rest of one that timed out.
   if (const auto earlier = find_seat(target, offset, Seat::unlocking, true); earlier != seats_.end()) leave(earlier);
   const auto seat = take_seat(target, offset, Seat::locking);
+  seat->second.only_tries = is_busy != nullptr;
   lock.unlock();
   const Status status = acquire(target, offset, seat, is_busy);
   lock.lock();
@@ -47,23 +48,27 @@ Status Mutexes::lock(const Target& target, std::size_t offset, bool* is_busy) {
 
 // Strict turns would cost a sleep for each of them, so they begin only once a thread has been unlucky.
 // Hence only so many threads can go before this one, and each of them may extend its deadline.
-Status Mutexes::await_turn(const Target& target, std::size_t offset, Seat& seat, bool only_tries, Instant& held_since) {
+Status Mutexes::await_turn(const Target& target, std::size_t offset, Seat& seat, bool* is_busy, Instant& held_since) {
   constexpr Duration kLongWait = 20ms;
   const auto goes_first = [&](const Seats::value_type& other) {
+    if (seat.only_tries && other.second.only_tries) return false;  // Two could give way to each other for ever.
     const Instant since = other.second.since;
     return other.second.state == Seat::locking && since < seat.since && Clock::now() - since >= kLongWait;
   };
   Timeout timeout = Timeout::usual(attachment_);
   for (std::unique_lock lock(mutex_);; turn_ended_.wait_for(lock, Progress::nap(Timeout::kSlice))) {
     if (timeout.waited() > Duration{}) Progress::make_without(lock);
-    if (left_to_others_.mutex == std::tuple(target.segment->id.load(), target.shard, offset)) {
-      const Duration left = left_to_others_.until - Clock::now();
+    if (const auto rest = left_to_others_.find({target.segment->id, target.shard, offset});
+        rest != left_to_others_.end()) {
+      const Duration left = rest->second - Clock::now();
       lock.unlock(), Progress::sleep_for(left), lock.lock();
     }
     if (std::exchange(seat.has_moved_up, false)) timeout.restart();
     held_since = seat.held_since;
     const auto seats = seats_at(target, offset);
-    if (only_tries || std::none_of(seats[0], seats[1], goes_first)) return FERRY_OK;
+    const bool is_behind = std::any_of(seats[0], seats[1], goes_first);
+    if (seat.only_tries) *is_busy = is_behind;
+    if (seat.only_tries || !is_behind) return FERRY_OK;
     const Status status = timeout.check(attachment_);
     if (status == FERRY_ERR_TIMEOUT && seat.hold != 0) return FERRY_OK;  // The hold may just have ended.
     if (status == FERRY_ERR_TIMEOUT)
@@ -83,14 +88,16 @@ Status Mutexes::acquire(const Target& target, std::size_t offset, Seats::iterato
   std::uint64_t mark = 0;
   int missed = 0;  // Times that the rank was back before this thread, even after the highest mark.
   for (MutexNaps naps(attachment_.ranks(), timeout);;) {
-    if (const Status status = await_turn(target, offset, seat->second, is_busy != nullptr, held_since)) return status;
+    if (const Status status = await_turn(target, offset, seat->second, is_busy, held_since)) return status;
     const Instant asked = Clock::now();
     // An attempt that finds the mutex held completes nothing. The last one still needs time to be answered.
     Deadline::begin_call(std::min(asked - held_since, timeout - time_to_answer(attachment_.settings())));
-    const Status status = accesses_.on_mutex(target, offset, [&] {
-      return attempt(target, offset, {std::int64_t(with_mark(mine.value(), mark)), expected}, old);
-    });
-    if (!is_done(status)) return status;
+    // A try that gives way still asks, with a swap that changes nothing, so that it too reports a silent node.
+    const bool gives_way = is_busy != nullptr && *is_busy;
+    const AtomicOperands take{std::int64_t(with_mark(mine.value(), mark)), expected};
+    const Status status = accesses_.on_mutex(
+        target, offset, [&] { return attempt(target, offset, gives_way ? AtomicOperands{} : take, old); });
+    if (!is_done(status) || gives_way) return status;
     old = MutexWord(old).value();
     const MutexWord found = MutexWord::read(old, attachment_.ranks());
     const bool is_copy = found.is_copy(attachment_, segment);
@@ -211,10 +218,16 @@ Status Mutexes::unlock(const Target& target, std::size_t offset) {
     return status;
   }
   if (const std::uint64_t mark = is_done(status) ? mark_of(seat.swap.old) : 0)
-    left_to_others_ = {{target.segment->id, target.shard, offset},
-                       Clock::now() + MutexNaps::asked_by(mark, attachment_.settings().timeout)};
+    leave_to_others({target.segment->id, target.shard, offset}, mark);
   leave(at);
   return status;
+}
+
+void Mutexes::leave_to_others(const Place& place, std::uint64_t mark) try {
+  const Instant now = Clock::now();
+  std::erase_if(left_to_others_, [now](const auto& rest) { return rest.second <= now; });
+  left_to_others_[place] = now + MutexNaps::asked_by(mark, attachment_.settings().timeout);
+} catch (const std::bad_alloc&) {  // The unlock is done. The waiter will mark the next hold.
 }
 
 // A warning of the fence that this cannot give is kept for the next.

@@ -21,6 +21,7 @@ class Mutexes {
       : attachment_(attachment), rma_(rma), accesses_(accesses) {}
 
   // With `is_busy` it waits for no live holder, but sets that and gives FERRY_OK or a warning.
+  // It does the same where another thread goes first.
   Status lock(const Target& target, std::size_t offset, bool* is_busy = nullptr);
   Status unlock(const Target& target, std::size_t offset);  // To be called through Accesses::on_mutex.
 
@@ -35,18 +36,21 @@ class Mutexes {
     std::int64_t hold;     // The word that this rank saw last, or 0.
     Instant held_since;    // The answer that first showed it, unless the seat was taken later.
     bool has_moved_up;     // The mutex has changed hands since its thread last looked.
+    bool only_tries;
   };
+  using Place = std::tuple<SegmentId, ShardId, std::size_t>;
   using Key = std::tuple<SegmentId, ShardId, std::size_t, std::uint32_t>;  // The last is the seat's number.
   using Seats = std::map<Key, Seat>;
 
-  // These five need `mutex_`.
+  // These six need `mutex_`.
   std::array<Seats::iterator, 2> seats_at(const Target& target, std::size_t offset);  // The first, and the end.
   Seats::iterator find_seat(const Target& target, std::size_t offset, Seat::State state, bool of_this_thread);
   Seats::iterator take_seat(const Target& target, std::size_t offset, Seat::State state);
   void leave(Seats::iterator seat);
   void note_hold(const Target& target, std::size_t offset, MutexWord hold);
+  void leave_to_others(const Place& place, std::uint64_t mark);
 
-  Status await_turn(const Target& target, std::size_t offset, Seat& seat, bool only_tries, Instant& held_since);
+  Status await_turn(const Target& target, std::size_t offset, Seat& seat, bool* is_busy, Instant& held_since);
   Status acquire(const Target& target, std::size_t offset, Seats::iterator seat, bool* is_busy);
   Status attempt(const Target& target, std::size_t offset, AtomicOperands operands, std::int64_t& old);
   Status release(const Target& target, std::size_t offset, MutexWord mine, Resumable& swap);
@@ -64,10 +68,7 @@ class Mutexes {
   std::condition_variable turn_ended_;
   Seats seats_;
   std::uint32_t next_seat_ = 0;  // Numbers go round, so that a waiter can tell one hold from the next.
-  struct {
-    std::tuple<SegmentId, ShardId, std::size_t> mutex;
-    Instant until;
-  } left_to_others_{};  // The last whose unlock found a mark. Among nested mutexes that is the outermost.
+  std::map<Place, Instant> left_to_others_;  // Until when, for each mutex whose unlock found a mark.
 };
 
 }  // namespace ferry
