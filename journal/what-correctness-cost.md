@@ -263,3 +263,18 @@ Each run was `halcyon --seconds 8 --mib-per-rank 32` on 32 ranks, and verified. 
 | On 4 machines | 86, 149, 79 | 209, 297, 176 |
 
 The loss on four machines is 18%, and was between 14% and 24% before those two changes. How much of the longer fold there is theirs was not measured.
+
+## The first fixes after `b208ffd2`
+
+Halcyon has an entry point, so its writes now keep their order for heirs, and its exact sums are looked at before they are stored. `04e62385` ran by turns with `b208ffd2`, three times each, on one quiet host of 32 cores:
+`ferry run --nodes N --ranks-per-node K -- halcyon --mib-per-rank 16 --seconds 3`. These are thousands of operations a second, as the median and the range. Every run was verified.
+
+| | `b208ffd2` | `04e62385` | Ratio |
+|---|--:|--:|--:|
+| 4×8 | 511 (492 to 512) | 499 (494 to 510) | 0.98 |
+| 4×8 with `--survive`, and another seed | 516 (471 to 519) | 493 (483 to 503) | 0.95 |
+| 4×8, `--zipf 0` | 330 (329 to 342) | 340 (319 to 342) | 1.03 |
+| 4×8, `--full-precision` | 280 (263 to 293) | 270 (267 to 277) | 0.97 |
+| 16×16 | 285 (266 to 292) | 285 (282 to 286) | 1.00 |
+
+Each median lies within the other version's range or near it, so a cost of a few percent is neither shown nor ruled out. Links with a real delay were not tried, and the order would cost more there.
