@@ -125,14 +125,28 @@ class LinearAlgebra(unittest.TestCase):
                 expected = scipy.linalg.eigvalsh(matrix.astype(complex))
                 assert_allclose(values, expected[:k], atol=1000 * np.finfo(matrix.dtype).eps * abs(expected).max())
 
+    def test_large_elements_do_not_blur_small_eigenvalues(self):
+        numbers, job = np.random.default_rng(SEED), self.start(2)
+        noise = numbers.normal(size=(300, 300)) / 100
+        graded = (np.diag(np.logspace(0, 6, 300)) + noise + noise.T).astype("f")
+        # This state is so faint that the first search meets the tolerance without it.
+        faint = scipy.linalg.block_diag(np.diag(np.arange(1.0, 151)), 2**17 * np.array([[1, -1], [-1, 1]])).astype("f")
+        for name, (matrix, k) in {"a graded diagonal": (graded, 3), "a faint state": (faint, 1)}.items():
+            with self.subTest(name):
+                values = self.answer_of(job, "answer = la.lowest_eigenpairs(ferry.array(A), k)[0]", A=matrix, k=k)
+                assert_allclose(values, scipy.linalg.eigvalsh(matrix.astype(float))[:k], atol=0.03)
+
     def test_a_crash_anywhere_changes_no_bit(self):
         numbers = np.random.default_rng(SEED)
         scene = dict(A=positive(numbers, 12, "d"), B=numbers.normal(size=(12, 2)), tile=None, is_global=True)
-        for call, stride in ("la.solve(a, b, assume_a='pos')", STEP), ("la.lowest_eigenpairs(a, 2)[1]", 5 * STEP):
+        graded = dict(scene, A=(scene["A"] / 50 + np.diag(np.logspace(0, 6, 12))).astype("f"))  # It takes two searches.
+        for call, stride, given in (("la.solve(a, b, assume_a='pos')", STEP, scene),
+                                    ("la.lowest_eigenpairs(a, 2)[1]", 5 * STEP, scene),
+                                    ("la.lowest_eigenpairs(a, 1)[1]", 20 * STEP, graded)):
             answers = []
             for calls in itertools.count(stride // 2, stride):
                 job = self.start(3, edge=3)
-                self.answer_of(job, MAKE, **scene)
+                self.answer_of(job, MAKE, **given)
                 job.run(f"crash_after({calls}, fenced={len(answers) % 2})", [len(answers) % 3])
                 answers.append(self.answer_of(job, f"r = {call}; crash_after(np.inf); answer = r.get()"))
                 was_over = len(job.ranks) == 3
