@@ -233,10 +233,7 @@ def _ritz(projected: Any, previous: Any, width: int, scale: float) -> Any:
         raise Verdict(NOT_FINITE)
     if abs(matrix - matrix.conj().T).max() > np.finfo(matrix.dtype).eps ** 0.4 * max(abs(matrix).max(), scale):
         raise Verdict(NOT_HERMITIAN)
-    # LAPACK resolves small values beside huge ones only if the huge elements come first.
-    order = np.argsort(-abs(matrix.diagonal()), kind="stable")
-    values, vectors = np.linalg.eigh(((matrix + matrix.conj().T) / 2)[np.ix_(order, order)])
-    vectors = vectors[np.argsort(order)]
+    values, vectors = _eigenpairs(matrix.astype(np.result_type(matrix, float)))
     result = np.zeros((len(matrix) + 1, 2 * width + 1), matrix.dtype)
     result[0, :min(2 * width, len(values))], result[1:, :width] = values[:2 * width], vectors[:, :width]
     result[0, -1] = max(abs(values).max(), scale)
@@ -244,3 +241,18 @@ def _ritz(projected: Any, previous: Any, width: int, scale: float) -> Any:
         others = vectors[:, width:]
         result[1:, width:-1] = others @ np.linalg.qr(others[:len(previous)].conj().T @ previous)[0]
     return result
+
+
+def _eigenpairs(matrix: Any) -> tuple[Any, Any]:
+    """LAPACK gives each value only to the rounding of the largest. So the small ones are solved again by themselves."""
+    matrix = (matrix + matrix.conj().T) / 2
+    values, vectors = np.linalg.eigh(matrix)
+    is_small = abs(values) < 1e-4 * abs(values).max()
+    if is_small.any():
+        small, large = vectors[:, is_small], vectors[:, ~is_small]
+        leak = large.conj().T @ (matrix @ small) / values[~is_small, None]
+        small, vectors[:, ~is_small] = small - large @ leak, large + small @ leak.conj().T
+        values[is_small], rotation = _eigenpairs(small.conj().T @ (matrix @ small))
+        vectors[:, is_small] = small @ rotation
+    order = np.argsort(values, kind="stable")
+    return values[order], vectors[:, order]
