@@ -42,7 +42,7 @@ each small `eigh`, since ranks with different processors would otherwise pass di
 Chemists start from unit vectors and divide by `diagonal - value`. The first misses a state of another symmetry, and the
 second stalls on a diagonal matrix. So the start is random, and the divisors are positive.
 
-[When to stop](bugs/excited_state_passes_for_lowest.md) was mended later, which added a few steps to these, for the four lowest of 400:
+[When to stop](bugs/excited_state_passes_for_lowest.md) was mended later, and [then again](bugs/rounding_floor_hides_eigenvalues.md), which added steps to these, for the four lowest of 400:
 
 | Diagonal | Dominant diagonal | Lowest state has a high diagonal | Cluster | Random | Diagonal from 1 to 10⁹ | Second differences |
 |--:|--:|--:|--:|--:|--:|--:|

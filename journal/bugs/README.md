@@ -99,6 +99,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [An atomic that was done timed out, with nothing to resume](applied_atomic_times_out.md)
 - [A moved `--output-dir` kept ranks and heirs out](broken_log_keeps_rank_out.md)
 - [`lowest_eigenpairs` gave an excited state](excited_state_passes_for_lowest.md)
+- [The eigensolver took for rounding what it could resolve](rounding_floor_hides_eigenvalues.md)
 - [Global Arrays' norms and its barrier of ghost cells mixed two groups](ga_norm_mixes_groups.md)
 - [The check blamed a lock that missed a change of hands](check_misses_unseen_change_of_hands.md)
 - [A rank that locked again and again shut the others out of GA_Lock](relocking_rank_shuts_out_ga_lock.md)

@@ -39,9 +39,9 @@ that they did, and in `float32` ten times, since most passed at once. They still
 
 ferry itself, on one rank, gave LAPACK's values for 265 of these problems in either type, which was all that were tried.
 
-**What remains.** With five other seeds, 6 of 1,150 answers in `float32` were wrong. Each missed a state on a diagonal of 1,000 or more that lay lower by
+**What remained,** until [the next fix](rounding_floor_hides_eigenvalues.md). With five other seeds, 6 of 1,150 answers in `float32` were wrong. Each missed a state on a diagonal of 1,000 or more that lay lower by
 a ten-thousandth of the matrix's norm. It is no fault of that type: with a diagonal of 5e12, doubles miss such a state too, and ferry itself did in 16 of 16 problems with k = 1.
-[An open test](../../tests/open/high_diagonal_hides_lowest_eigenvalue.sh) shows both.
+[A story](../../tests/stories/high_diagonal_hides_lowest_eigenvalue.sh) has both.
 
 Somebody else then tried five more rules on the copy in NumPy. Each cell has 96 problems, with a gap of 500 to 900 roundings of the norm. In the *mixed* ones, half of the other levels lie about as high as that diagonal.
 

@@ -1,8 +1,6 @@
 #!/bin/bash
-# lowest_eigenpairs gives 1 for 0, and raises nothing. The lowest state lives on a diagonal of 10,000 in float32, or of 5e12 in
-# float64, so the gap is about a thousand roundings of the matrix's norm. LAPACK finds it.
-# Cause: the divisors damp what lies on a high diagonal, and the little that is left of that state has a residual below rounding.
-# journal/bugs/excited_state_passes_for_lowest.md has the attempts. With CONTROL=1 that diagonal is 10.
+# The lowest state of a matrix lives on a diagonal of 10,000 in float32, or of 5e12 in float64, so the gap above it is about a
+# thousand roundings of the matrix's norm. lowest_eigenpairs must give its value, 0, and not 1. With CONTROL=1 that diagonal is 10.
 # shellcheck source=tests/support/scene.sh
 source "$(dirname "$0")/../support/scene.sh"
 in_own_folder

@@ -247,6 +247,7 @@ def _eigenpairs(matrix: Any) -> tuple[Any, Any]:
     """LAPACK gives each value only to the rounding of the largest. So the small ones are solved again by themselves."""
     matrix = (matrix + matrix.conj().T) / 2
     values, vectors = np.linalg.eigh(matrix)
+    vectors = np.linalg.qr(vectors)[0]  # In a cluster, LAPACK's can be a millionth away from orthogonal.
     is_small = abs(values) < 1e-4 * abs(values).max()
     if is_small.any():
         small, large = vectors[:, is_small], vectors[:, ~is_small]
