@@ -68,6 +68,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A login waited a minute for a hung member behind a shared address](login_waits_a_minute_for_hung_member.md)
 - [A late stop of one pool ended the next](late_stop_ends_next_pool.md)
 - [Several bad tasks ended a job, and a give-back counted as a death](several_bad_tasks_end_job.md)
+- [The loss of one zone failed a sound pool](loss_of_one_zone_fails_pool.md)
 - [A living newcomer counted as a death](live_newcomer_counts_as_death.md)
 - [A call that failed during a meeting did not fail its pool](call_fails_while_rank_waits_in_pool.md)
 - [A Python task that raised ended every rank](raising_task_ends_job_of_three.md)

@@ -278,6 +278,7 @@ void Conductor::publish_view() {
   for (NodeId node{0}; raw(node) < view_.layout().nodes(); node = NodeId{raw(node) + 1}) {
     const NodeInfo& info = view_.node(node);
     memory_.entry(node).warned_stays = info.warned_stays;
+    memory_.entry(node).fault_domain = view_.are_apart(node, self_) ? hash_of(fault_domain(view_, node, self_)) : 0;
     memory_.entry(node).stay = view_.is_live(node) ? info.joins : 0;
     memory_.entry(node).same_machine = info.kernel == join_.kernel;
     nodes_here += info.kernel == join_.kernel;

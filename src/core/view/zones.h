@@ -5,6 +5,7 @@
 #include <set>
 #include <utility>
 
+#include "base/data/bytes.h"
 #include "core/view/view.h"
 
 namespace ferry {
@@ -25,6 +26,12 @@ inline FaultDomain fault_domain(const View& view, NodeId id, NodeId hearer) {
   const NodeInfo& info = view.node(id);
   if (distance(view, id, hearer) == Distance::zone) return {info.zone, std::nullopt};
   return {info.zone, info.machine};
+}
+
+// Never 0.
+inline std::uint64_t hash_of(const FaultDomain& domain) {
+  const std::string_view zone(domain.first.letters.data(), domain.first.letters.size());
+  return scramble(std::hash<std::string_view>{}(zone) + domain.second.value_or(0)) | 1;
 }
 
 // Whether `id` would be on the side of `one`, if that were cut off from `other` with its machine or zone.

@@ -225,7 +225,7 @@ Status Ledger::count_victims(const Head& head, std::uint64_t count, bool is_meet
       if (!is_meeting && held.runners.may_be_in_hand(attachment_)) return;
       if (held.value.holds_task(count) && !held.value.is_finished) held.runners.add_victims(attachment_, victims);
     });
-    return status == FERRY_OK && victims.leave_only_the_last(attachment_);
+    return status == FERRY_OK && victims.stop_the_pool(attachment_);
   });
   return status;
 }

@@ -136,13 +136,13 @@ Status Meetings::read_orphans(Survey& survey) {
       survey.orphans[survey.listed++] = held;
   };
   if (status == FERRY_OK) status = ledger_.for_each_cell(head, consider);
-  if (status == FERRY_OK && victims.leave_only_the_last(attachment_))
+  if (status == FERRY_OK && victims.stop_the_pool(attachment_))
     status = ledger_.count_victims(head, count_, true, has_waited, victims);
   if (status == FERRY_OK) status = ledger_.read_standings(survey.mark, survey.vanished);
   if (status == FERRY_ERR_EXPELLED) return status;
   survey.has_several_victims = victims.are_several();
   survey.has_lost_node = victims.has_node();
-  survey.spares_the_last = victims.leave_only_the_last(attachment_);
+  survey.spares_the_last = victims.stop_the_pool(attachment_);
   survey.counter = head.counter;
   survey.inexact = head.inexact;
   survey.has_met_loss = head.has_met_loss;

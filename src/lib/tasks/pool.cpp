@@ -233,7 +233,7 @@ Status Pool::weigh_deaths() {
     Status status = ledger_.read(head);
     if (status == FERRY_OK) status = ledger_.count_victims(head, plan_.count, false, has_waited, victims);
     if (status != FERRY_OK) return status == FERRY_ERR_LOST ? FERRY_OK : status;
-    if (victims.leave_only_the_last(attachment_)) spares_itself_ = true;
+    if (victims.stop_the_pool(attachment_)) spares_itself_ = true;
   }
   living_when_weighed_ = living;
   return FERRY_OK;

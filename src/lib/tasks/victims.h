@@ -25,8 +25,8 @@ class Victims {
     return living;
   }
 
-  void add(const RankEntry& rank) { note(&rank); }
-  void add(const NodeEntry& node) { note(&node), has_node_ = true; }
+  void add(const RankEntry& rank) { note(&rank, 0); }
+  void add(const NodeEntry& node) { note(&node, node.fault_domain), has_node_ = true; }
 
   bool are_several() const { return are_several_; }
   bool has_node() const { return has_node_; }
@@ -35,15 +35,20 @@ class Victims {
     const std::uint32_t living = are_several_ ? ranks_on_last_node(judge) : 0;
     return living == 1 || (living > 1 && has_node_);
   }
+  // The same for deaths in different tasks. One blow to another machine or zone leaves many of those unfinished.
+  bool stop_the_pool(const Attachment& judge) const { return !may_be_one_blow_ && leave_only_the_last(judge); }
 
  private:
-  void note(const void* victim) {
+  void note(const void* victim, std::uint64_t domain) {
+    may_be_one_blow_ &= domain != 0 && (last_ == nullptr || domain == last_domain_);
+    last_domain_ = domain;
     are_several_ |= last_ != nullptr && victim != last_;
     last_ = victim;
   }
 
   const void* last_ = nullptr;
-  bool are_several_ = false, has_node_ = false;
+  std::uint64_t last_domain_ = 0;
+  bool are_several_ = false, has_node_ = false, may_be_one_blow_ = true;
 };
 
 }  // namespace ferry

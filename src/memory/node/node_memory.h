@@ -126,6 +126,7 @@ struct NodeEntry {
   std::atomic<std::uint32_t> roles;         // For observers, while it is vacating or slow: as View::roles_of.
   std::atomic<std::uint32_t> stay;          // As NodeInfo::joins, but 0 while it has failed.
   std::atomic<std::uint64_t> warned_stays;  // As in NodeInfo. Set before `stay`.
+  std::atomic<std::uint64_t> fault_domain;  // A hash of that (core/view/zones.h), or 0 for a node of this machine.
   std::atomic<bool> same_machine;
   std::atomic<std::uint8_t> state;      // A NodeState, for observers.
   std::atomic<bool> has_joined;         // For observers: it has or had an agent.
