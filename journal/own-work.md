@@ -29,4 +29,6 @@ A get cannot tell, being no collective. But it sees others' writes only after so
 
 **Cost.** A program that only prints on rank 0 now needs `carry_on=True` or `FERRY_CARRY_ON=on` to survive, as did one example and twenty tests, most of which ask for the rank in order to die. A pool, an entry point, and an array's `seal`, `unseal` and `free` take one more round.
 
+**Mended since.** An independent test of this rule found [seven more places](bugs/death_told_at_the_wrong_call.md).
+
 **What is left.** A rank that is singled out by something that no call shows, such as a lock file or a variable that a task has set, and that dies before its first write: `open.lock_file_hides_missing_share`. Only the first option closes that.

@@ -883,4 +883,5 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A second Ctrl-C at the end of `a += b` left the ranks with different arrays](second_ctrl_c_splits_array.md)
 - [Three of NumPy's arguments were misread](python_misreads_rare_arguments.md)
 - [A dropped Python array kept the room that mirrors needed](dropped_array_blocks_repair.md)
+- [Python told of a death at the wrong call, or at none](death_told_at_the_wrong_call.md)
 - [An export succeeded without its dataset, or at another rank's path](export_takes_wrong_arguments.md)

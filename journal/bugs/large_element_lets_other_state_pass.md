@@ -14,6 +14,10 @@
 | The median, or the smallest element, as the scale | `[5, 1e300, 1e300]` and `[1e-17, 1, 1]` differ only by a factor. No rule that ignores units can tell a result beside sentinels from noise beside results |
 | Forgive what is tiny in absolute terms too | Energies in joules are tiny |
 
-**Test.** `stories.python_large_element_excuses_no_other`.
+That refused the overlaps of orthonormal vectors, summed in another order, as a second independent test showed. But there is more to go by than
+sizes: a sentinel has the same bits on all ranks, and a computed number often has not. So the slack is now 256 roundings of the largest element that
+itself differs by no more than that, and never above half of the digits of 1.
 
-**Cost.** A machine whose noise about zero differs is refused, with the item's name, as it was at a449618c.
+**Tests.** `stories.python_large_element_excuses_no_other` and `stories.python_noise_about_zero_is_rounding`.
+
+**Cost.** Noise about zero is still refused, with the item's name, if every large element of its array has come out with the same bits.

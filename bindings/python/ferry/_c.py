@@ -221,6 +221,7 @@ for _name, _parameters in _PARAMETERS.items():
     if _twin := lib.ferry_unwatched(_name.encode()):  # This package raises every error, so no pool need watch its calls.
         setattr(lib, "ferry_" + _name, ctypes.CFUNCTYPE(c_int)(_twin))
     getattr(lib, "ferry_" + _name).argtypes = _parameters
+AGAINST = -1  # For ferry_swap_wish.
 lib.ferry_rank = lib.ferry_own_rank  # The library notes it if anybody else asks.
 lib.ferry_last_error.restype = c_char_p
 hear_ctrl_c(lib)

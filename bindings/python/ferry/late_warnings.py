@@ -26,7 +26,7 @@ def after_the_work(call: Call) -> Call:
         try:
             held.warnings = met
             result = call(*arguments, **options)
-            worst = met.pop(Lost, None) or (_death() if met.get(RanksFailed) else met.pop(Inexact, None))
+            worst = met.pop(Lost, None) or (death() if met.get(RanksFailed) else met.pop(Inexact, None))
         except Lost:
             met.pop(Lost, None)
             raise
@@ -43,14 +43,32 @@ def after_the_work(call: Call) -> Call:
     return cast(Call, whole)
 
 
-def _death():
+def death():
     """Tells of the failures that own_work.py has found to matter."""
     lib.ferry_tell_of_failures()
     failed = [rank for rank in range(lib.ferry_size()) if lib.ferry_rank_failed(rank)]
     who = f"the ranks {failed} have failed" if failed else "ranks have failed, and come back"
     return RanksFailed(f"{who}. If ranks have work of their own, the arrays may lack theirs: catch ferry.RanksFailed, and "
-                       "finish it. If all work goes through pools and calls on global arrays, pass carry_on=True to "
-                       "ferry.session(), or set FERRY_CARRY_ON=on")
+                       "finish it, and the rest of this statement. If all work goes through pools and calls on global "
+                       "arrays, pass carry_on=True to ferry.session(), or set FERRY_CARRY_ON=on")
+
+
+def as_the_program(function, *arguments):
+    """Inside such a call, runs a function of the program's that may write, and make collectives. Those tell of a death
+    as they would outside, and the call's next round counts as its first."""
+    met = held.warnings
+    try:
+        held.warnings = None
+        return function(*arguments)
+    finally:
+        held.warnings = met
+        met.pop(RanksFailed, None)
+
+
+def stop_for_a_death(unfinished):
+    """Inside such a call, whose further steps would build on what a dead rank may have left undone."""
+    if held.warnings.get(RanksFailed):
+        raise held.warnings.pop(Lost, None) or RanksFailed(f"{unfinished}, since {death()}")
 
 
 def hold(warning):

@@ -12,7 +12,7 @@ from typing import Any
 
 import numpy as np
 
-from . import arithmetic, products, rearranging, reductions
+from . import arithmetic, own_work, products, rearranging, reductions
 from .agreement import require_agreement
 from .arithmetic import operand
 from .bad_calls import refused_together
@@ -62,6 +62,8 @@ def applied(ufunc: Any, *inputs: Any, out: Any = None, **options: Any) -> Any:
         return arithmetic.elementwise(ufunc, *inputs, like=largest(inputs))
     if not isinstance(out[0], TiledArray):
         raise TypeError(f"a result in a local array {WHOLE}. For `x += a`, write `x = x + a`")
+    if out[0]._awaits_assignment:
+        own_work.keep_silent()
     return arithmetic.update(out[0], ufunc, *inputs)
 
 

@@ -18,7 +18,7 @@ from .arithmetic import describe, operand
 from .bad_calls import refused_together
 from .contraction import einsum
 from .global_array import GlobalArray
-from .late_warnings import after_the_work
+from .late_warnings import after_the_work, as_the_program, stop_for_a_death
 from .tasks_of_a_call import Tasks
 from .tiled_array import Blueprint
 
@@ -94,6 +94,7 @@ def lowest_eigenpairs(a: GlobalArray | Callable[[GlobalArray], Any], k: int = 1,
     Each residual's norm ends below `tol` times the largest size of those values, or within rounding of the matrix's
     norm. For doubles `tol` is 1.5e-8. The next states are sought too, from random vectors, until they are seen to lie
     higher. So even an exact guess takes steps. After `maxiter` steps every rank gets numpy.linalg.LinAlgError.
+    If ranks may have work of their own (see ferry.init), a death ends a search with a function, without a result.
     """
     if callable(a) and diagonal is None:
         raise TypeError("with a function, pass the matrix's `diagonal`: np.ones(n) will do, but a true one is quicker")
@@ -139,7 +140,9 @@ def _image_of(function: Callable[[GlobalArray], Any], vectors: Any) -> Any:
         arithmetic.assign(result, image)
         return result
 
-    return stored(function(vectors.copy()))
+    image = stored(as_the_program(function, vectors.copy()))
+    stop_for_a_death("the eigenpairs have not been found")
+    return image
 
 
 def _as_columns(x: Any) -> Any:

@@ -17,6 +17,7 @@ from . import _c
 from ._c import lib
 from .state import decode, encode
 
+_ROUNDINGS = 256  # What a long sum may gather.
 _offered: list[tuple[Any, bytes]] = []  # The contents and the state of the call that is under way.
 _said: set[str] = set()
 
@@ -55,15 +56,19 @@ def _keys_of(value: Any) -> list[Any]:
 
 
 def _is_rounding(mine: Any, theirs: Any) -> bool:
-    """Half of the digits of each number must agree. Its neighbours tell nothing: one may be 1e300, for "none yet"."""
+    """Half of the digits of each number must agree, unless it is noise about zero. Only a neighbour that has itself
+    been rounded differently shows how large that may be: any other may be 1e300, for "none yet"."""
     if not all(isinstance(value, (float, complex, np.inexact, np.ndarray)) for value in (mine, theirs)):
         return False
     a, b = np.asarray(mine), np.asarray(theirs)
     if (a.dtype, a.shape) != (b.dtype, b.shape) or a.dtype.kind not in "fc":
         return False
+    eps = float(np.finfo(b.dtype).eps)
+    a, b = (np.stack([x.real, x.imag] if x.dtype.kind == "c" else [x]) for x in (a, b))
     with np.errstate(all="ignore"):
-        return all(np.allclose(part(a), part(b), rtol=np.sqrt(np.finfo(b.dtype).eps), atol=0, equal_nan=True)
-                   for part in (np.real, np.imag))
+        noise = _ROUNDINGS * eps * abs(b)
+        largest = noise.max(where=(a != b) & (abs(a - b) < noise), initial=0)
+        return bool(np.allclose(a, b, rtol=eps**0.5, atol=min(float(largest), eps**0.5), equal_nan=True))
 
 
 def _replace(holder: Any, key: Any, theirs: Any) -> None:

@@ -7,13 +7,13 @@ import ctypes
 import threading
 from typing import Any, Callable, Iterator, Mapping, Sequence
 
-from . import _c, entry, job, survival, unused
-from ._c import lib
+from . import _c, entry, job, own_work, survival, unused
+from ._c import AGAINST, lib
 from .agreement import require_agreement
 from .bad_calls import refused_together
 from .errors import OK, Error, Inexact, Lost, RanksFailed, StateError, TaskError, check, class_of, held
 from .global_array import GlobalArray
-from .late_warnings import postpone, with_postponed
+from .late_warnings import death, postpone, with_postponed
 from .patience import persist
 from .segment import Segment
 
@@ -99,6 +99,7 @@ class Pool:
         self._holders: set[threading.Thread] = set()  # Those that have a task.
         self._is_ending = False  # Or it has ended, and then it has no handle.
         self._failure: Error | None = None  # Of the end, which every thread's loop must raise.
+        self._has_work_beside = False  # Whether this rank has written outside its tasks.
         self._bar, self._shown = None, 0
         _c.open_pools.append(self)
 
@@ -119,7 +120,7 @@ class Pool:
                     self._holders.remove(me)
                     lib.ferry_tasks_give_back(self._handle)
         with self._lock:
-            self._end()
+            self._end(may_tell=held.warnings is None)
             if self._failure:
                 raise self._failure
         check(with_postponed(OK))  # What an interrupted end has met.
@@ -154,7 +155,9 @@ class Pool:
             self._bar.update(report.claimed - self._shown)
             self._shown = report.claimed
 
-    def _end(self) -> None:
+    def _end(self, *, may_tell: bool = False) -> None:
+        """It makes the writes beside the pool visible, so it tells of a death that may have cut those short. But if any
+        rank ends it inside another collective, it leaves that to the other."""
         self._changed.wait_for(lambda: not self._asking)
         self._is_ending = True
         if not self._handle.id:
@@ -162,10 +165,18 @@ class Pool:
         self._holders.clear()
         try:
             try:
-                check(persist(lib.ferry_tasks_end, self._handle))
+                if wishes := may_tell and self._has_work_beside and own_work.matters():
+                    own_work.before_telling_call()
+                lib.ferry_swap_wish(wishes if may_tell else AGAINST)
+                try:
+                    check(persist(lib.ferry_tasks_end, self._handle))
+                finally:
+                    must_tell = lib.ferry_swap_wish(AGAINST)
             except RanksFailed:
                 survival.pass_over()
                 check(with_postponed(OK))
+                if must_tell:
+                    raise death() from None
         except Error as failure:
             self._failure = failure
             raise

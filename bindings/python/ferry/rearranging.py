@@ -12,7 +12,7 @@ from typing import Any, Callable, Iterator, Sequence
 
 import numpy as np
 
-from . import arithmetic, job, statements
+from . import arithmetic, job, own_work, statements
 from .agreement import require_agreement
 from .arithmetic import Block, describe, evenly, operand, settled
 from .bad_calls import refused_together
@@ -72,7 +72,7 @@ class Parts(NoValue):
         self._array = array
 
     def __getitem__(self, index: Any) -> Any:
-        return part(self._array, index, is_sealed=not statements.is_update_in_place())
+        return _part_to_update(self._array, index) if statements.is_update_in_place() else part(self._array, index)
 
     def __setitem__(self, index: Any, values: Any) -> None:
         assign_part(self._array, index, values)
@@ -109,6 +109,15 @@ def part(a: TiledArray, index: Any, *, is_sealed: bool = True) -> Any:
 
     result = generated(("part", _named(selection), is_sealed), evenly(selection.shape, a.dtype, a), values_of, a)
     return _for_a_view(result, is_sealed)
+
+
+@after_the_work
+def _part_to_update(a: TiledArray, index: Any) -> Any:
+    """`a.part[index] += b` is three calls. Only the last tells of a death, since Python would drop those after it."""
+    own_work.keep_silent()
+    if isinstance(result := part(a, index, is_sealed=False), TiledArray):
+        result._awaits_assignment = True
+    return result
 
 
 @after_the_work

@@ -1,6 +1,7 @@
 """Lets any collective free the global arrays that have been dropped. unused.py does that, and lies above them all.
 
 A collective of the library takes no further round unless a rank has dropped one since the ranks last compared notes.
+Nor does it if a rank has entered it from compiled code, which would not follow.
 """
 
 from __future__ import annotations
@@ -9,7 +10,7 @@ import functools
 from typing import Any, Callable, Protocol, TypeVar, cast
 
 from . import own_work
-from ._c import lib, open_pools
+from ._c import AGAINST, lib, open_pools
 from .errors import Inexact, Lost, NoMemory, held
 from .late_warnings import postpone
 
@@ -50,7 +51,7 @@ def _tidying(call: Call, repeats: bool) -> Call:
         if not collector.is_watching():
             return call(*arguments, **options)
         warning = None
-        lib.ferry_swap_wish(not open_pools and collector.has_dropped())  # Others may end a pool outside this call.
+        lib.ferry_swap_wish(AGAINST if open_pools else collector.has_dropped())  # Others may end a pool elsewhere.
         try:
             try:
                 return call(*arguments, **options)
@@ -58,7 +59,7 @@ def _tidying(call: Call, repeats: bool) -> Call:
                 warning = type(raised)(*raised.args)
                 raise
             finally:  # One rank alone may have an exception.
-                if (has_collected := lib.ferry_swap_wish(False)) and collector.collect():
+                if (has_collected := lib.ferry_swap_wish(AGAINST)) and collector.collect():
                     lib.ferry_report_again()
                     if repeats:  # It raises, with a result that lacks just the ranks that failed_ranks() now lists.
                         if warning:

@@ -68,6 +68,7 @@ class TiledArray(NoValue, Collective):
     """The part of GlobalArray that the algorithms work on. GlobalArray lies above them, and has them as its methods."""
 
     made_as: ClassVar[type[TiledArray]]  # The class of every array, which global_array.py sets.
+    _awaits_assignment = False  # Whether it is the part in `a.part[index] += b`.
     _advice = "read it first, with a[...] or np.asarray(a)"
     __iter__ = __reversed__ = NoValue._refuse
     _segment, _tiling = cast(segment.Segment, _Undecided()), cast(Tiling, _Undecided())

@@ -39,8 +39,8 @@ int ferry_signs_and_news();
 // If there is such a death, the job's next collective reports it, whichever that is.
 ferry_status ferry_report_again();
 
-// This rank's rounds with the whole job carry the `wish` from now on. Gives whether any rank's did, in the last such
-// round since this was called before.
+// This rank's rounds with the whole job carry the `wish` from now on: 1 for, 0 for either way, or -1 against, as at
+// first. Gives whether a rank was for and none against, in the last such round since this was called before.
 int ferry_swap_wish(int wish);
 
 // 1 if the job's last collective was an entry point, 2 for a newcomer that has yet to reach the others, and otherwise 0.

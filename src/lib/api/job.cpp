@@ -233,6 +233,7 @@ ferry_status ferry_pass_over(int while_away) {
 ferry_status ferry_tell_of_failures() {
   return in_job(__func__, [](Client& client) {
     client.history.news.note_told(client.world);
+    client.history.news.note_refused(client.world);  // No save need tell of them again.
     return FERRY_OK;
   });
 }
@@ -253,7 +254,7 @@ ferry_status ferry_report_again() {
 
 int ferry_swap_wish(int wish) {
   const auto swap = [=](Client& client) {
-    client.history.wishes = wish != 0;
+    client.history.wish = wish;
     return int(std::exchange(client.history.some_wished, false));
   };
   return ask(swap, 0);

@@ -12,7 +12,7 @@ namespace {
 constexpr std::uint64_t kSomeInexact = std::uint64_t{1} << 63, kSomeMayHideSums = std::uint64_t{1} << 62;
 // Below them lie the number of compare() and its complement. Or-ed with another's, they have a bit in common.
 constexpr int kFreeBits = 12, kNumberBits = 25;
-constexpr std::uint64_t kSomeWish = 1 << (kFreeBits - 1);  // The highest of the bits below those.
+constexpr std::uint64_t kSomeWish = 1 << (kFreeBits - 1), kSomeVeto = kSomeWish / 2;  // The highest bits below those.
 constexpr std::uint64_t kNumberMask = (1 << kNumberBits) - 1;
 
 // Where the outcome of a round goes. The team lies between the two, and comes back unchanged.
@@ -203,8 +203,8 @@ Status Rounds::run(CollectiveCall call, const Values& values) {
   call.tally.refusal = own_refusal;
   call.tally.warning = warning_;
   call.tally.has_news = has_news_;
-  call.tally.flags = flags | compared_ | (inexact_ ? kSomeInexact : 0) | (may_hide_sums_ ? kSomeMayHideSums : 0) |
-                     (history_.wishes ? kSomeWish : 0);
+  call.tally.flags = flags | compared_ | (inexact_ ? kSomeInexact : 0) | (may_hide_sums_ ? kSomeMayHideSums : 0);
+  if (history_.wish != 0) call.tally.flags |= history_.wish > 0 ? kSomeWish : kSomeVeto;
   history_.news.vote(team_, call.tally);
   call.team = team_.id;
   call.runs = team_.runs.size();
@@ -221,7 +221,7 @@ Status Rounds::run(CollectiveCall call, const Values& values) {
   if (const Status status = rma_.requests.wait_for_ranks(request, [&] { return watch.check(); })) return status;
 
   last_ = call;
-  flags = call.tally.flags % kSomeWish;
+  flags = call.tally.flags % kSomeVeto;
   inexact_ = (call.tally.flags & kSomeInexact) != 0;
   may_hide_sums_ = (call.tally.flags & kSomeMayHideSums) != 0;
   warning_ = std::max(warning_, Status(call.tally.warning));
@@ -235,7 +235,7 @@ Status Rounds::run(CollectiveCall call, const Values& values) {
     return explain(FERRY_ERR_ARGUMENT,
                    "the ranks made different collective calls, or passed different arguments (sizes, types, reductions "
                    "or roots), or began a phase or a pool with different values of FERRY_PHASE_NODES");
-  if (is_world()) history_.some_wished = (call.tally.flags & kSomeWish) != 0;
+  if (is_world()) history_.some_wished = (call.tally.flags & (kSomeWish | kSomeVeto)) == kSomeWish;
   if (refusal != FERRY_OK && refusal != own_refusal) explain(refusal, "another rank could not go ahead");
   return refusal;
 }

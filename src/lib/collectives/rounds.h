@@ -24,7 +24,8 @@ struct CollectiveHistory {
   // A warning that a collective could not give, which the next one gives instead.
   Status unreported_warning = FERRY_OK;
   // For the Python package: see ferry_swap_wish and ferry_signs_and_news.
-  bool wishes = false, some_wished = false;
+  int wish = -1;
+  bool some_wished = false;
   std::atomic<bool> was_asked_for_rank = false;
   Absentees absentees;
   FailureNews news;
@@ -88,7 +89,7 @@ class Rounds {
   // For all ranks, after such a round. If any has given a number, two more rounds compare the rest of its bits.
   Status compare_in_full();
 
-  std::uint64_t flags = 0;  // Or-ed among the ranks in each round. Only the lowest 11 bits are free.
+  std::uint64_t flags = 0;  // Or-ed among the ranks in each round. Only the lowest 10 bits are free.
   std::size_t room() const { return (kMaxPayload - header_bytes()) / 64 * 64; }
   std::size_t most_steps() const { return std::max<std::size_t>(kInlineSteps, attachment_.ranks() + 2); }
   const Team& team() const { return team_; }
