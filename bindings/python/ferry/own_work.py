@@ -34,7 +34,8 @@ _surroundings = _HAS_NOTHING
 def begin(carry_on: bool, has_communicator: bool) -> None:
     """For a new job. The library has checked the setting."""
     global _carries_on, _has_sign, _given, _surroundings
-    _carries_on, _has_sign = carry_on or os.environ.get("FERRY_CARRY_ON") in ("on", "1"), has_communicator
+    is_set = os.environ.get("FERRY_CARRY_ON", "").strip() in ("on", "1")
+    _carries_on, _has_sign = carry_on or is_set, has_communicator
     text = b"" if _carries_on else _text_of_the_program()
     named = sorted(os.environb.keys() & set(re.findall(rb"""["'](\w+)["']""", text)))
     host = os.uname().nodename if _ASKS_FOR_ITS_HOST.search(text) else ""
