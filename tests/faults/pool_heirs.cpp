@@ -94,6 +94,7 @@ class Doomed : public Job {
       EXPECT_STATUS(ferry_catch_up(nullptr, &saved), expected);
       ASSERT_TRUE(saved != nullptr && ferry_rank_dead(ferry_rank()));
       for (int index = 0; index < 2; ++index) EXPECT_OK(ferry_saved_restore(saved, index, &segments.at(index)));
+      ferry_saved_close(saved);
     });
   }
 
