@@ -19,3 +19,5 @@ Without entry points nobody can read the output meanwhile, so nothing has change
 Each write reads a shared counter in place of a thread-local word.
 
 **Test.** `stories.fence_skips_rest_of_other_tasks_scatter`.
+
+**Also open, by reading.** If a target is lost in the middle of a rest, the remaining shares are dropped, and only the pool's end says so. An heir might then lack those on healthy targets.

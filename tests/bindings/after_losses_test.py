@@ -39,7 +39,7 @@ def outcome(code, arrays, old, are_new, in_blocks, variables):
         except (TypeError, ValueError, IndexError, OverflowError) as error:
             return type(error).__name__
         except ferry.Error as error:  # Only some ranks' tiles may have an integer's negative power.
-            if type(error) is not ferry.Error or "**" not in code:
+            if type(error) is not ferry.Error or "**" not in code or all(x.dtype.kind in "fc" for x in operands):
                 raise
             return "ValueError"
     result = np.array(scope["r"])

@@ -23,8 +23,9 @@ class Newcomers : public testing::Test {
  protected:
   Launcher& launch(const std::string& options, const std::string& environment = "") {
     if (store == Store::users_etcd && !etcd) etcd = std::make_unique<EtcdCluster>(1);
+    if (etcd && !fs::exists(scratch / secret)) scratch.write(secret, secret);  // Another launcher may be reading it.
     const std::string place =
-        etcd ? etcd->options() + " --secret-file " + scratch.write(secret, secret) : "--meet-in " + shared.path();
+        etcd ? etcd->options() + " --secret-file " + scratch / secret : "--meet-in " + shared.path();
     const char* keepers = store == Store::one_keeper ? "FERRY_KEEPERS=one" : store == Store::folder ? "PATH=/none" : "";
     return machines.emplace_back(fmt::format("{} --interface lo --job job --survive {}", place, options), program,
                                  environment + ' ' + keepers);

@@ -1,4 +1,7 @@
 // The C interface: pools of tasks.
+#include <atomic>
+#include <cstdlib>
+
 #include "lib/api/collective.h"
 #include "lib/api/for_python.h"
 #include "lib/api/segments.h"
@@ -243,6 +246,16 @@ Status with_pool(const char* call, ferry_tasks handle, Body body) {
   });
 }
 
+std::atomic<ferry_tasks> pool_with_give_backs;  // Unless another has begun since.
+
+// A task that makes its rank give it back and exit would otherwise end every rank in turn.
+void revoke_at_exit(ferry_tasks pool) {
+  pool_with_give_backs = pool;
+  [[maybe_unused]] static const int registered = std::atexit([] {
+    if (const ferry_tasks last = pool_with_give_backs; last.id != 0) (void)ferry_tasks_revoke_give_backs(last);
+  });
+}
+
 }  // namespace
 }  // namespace ferry
 
@@ -251,6 +264,7 @@ using namespace ferry;
 ferry_status ferry_tasks_begin(int64_t count, const ferry_segment* outputs, int output_count, ferry_tasks* pool) {
   bool has_begun = false;
   const Status outcome = outlasting_timeouts(__func__, [&](Client& client) {
+    if (!client.pool) pool_with_give_backs = ferry_tasks{};
     Status refusal = require(count >= 0 && count <= kMostTasks, "a pool has 0 to 2^55 tasks");
     if (refusal == FERRY_OK) refusal = require(pool, "the pointer to the pool is null");
     if (refusal == FERRY_OK) refusal = check_outputs(client, outputs, output_count);
@@ -304,7 +318,7 @@ ferry_status ferry_tasks_run_ahead(ferry_tasks pool, int depth) {
 }
 
 ferry_status ferry_tasks_give_back(ferry_tasks pool) {
-  return with_pool(__func__, pool, [](Pool& open) { return open.give_back(); });
+  return with_pool(__func__, pool, [pool](Pool& open) { return revoke_at_exit(pool), open.give_back(); });
 }
 
 ferry_status ferry_tasks_revoke_give_backs(ferry_tasks pool) {

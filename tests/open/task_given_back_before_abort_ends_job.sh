@@ -1,5 +1,6 @@
 #!/bin/bash
-# Each rank that gets the only task gives it back, and exits with 1. Those runs count as no deaths, so all three ranks end in turn, and the
+# Each rank that gets the only task gives it back, and calls _exit, which like abort runs no handler.
+# Those runs count as no deaths, so all three ranks end in turn, and the
 # job's memory with them. With CONTROL=1 they exit without giving it back, and the last rank is spared.
 # shellcheck source=tests/support/scene.sh
 source "$(dirname "$0")/../support/scene.sh"
@@ -8,6 +9,7 @@ cat >test.c <<'END'
 #include <ferry.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <unistd.h>
 
 int main(void) {
   ferry_tasks pool;
@@ -16,7 +18,7 @@ int main(void) {
   if (ferry_tasks_next(pool, &task) == FERRY_OK && task >= 0) {
     dprintf(1, "the bad task runs\n");
     if (!atoi(getenv("CONTROL"))) ferry_tasks_give_back(pool);
-    exit(1);
+    _exit(1);
   }
   dprintf(1, "the end gave %s\n", ferry_status_name(ferry_tasks_end(pool)));
   ferry_finalize();
