@@ -31,6 +31,7 @@ program fortran_scatter_test
   allocate (matrix(2, n))
   call ferry_gather(matrix, segment, ranks, offsets(3, :))
   if (any([matrix] /= values(2, :))) error stop 'a matrix with one element for each address'
+  deallocate (matrix)
   row = -[1, 2, 3, 4] - me
   call ferry_combine(ferry_at(segment, 0, 16), row(2:1:-1), FERRY_MIN)
   call ferry_combine(ferry_at(segment, 1, 16), row(::2), FERRY_MIN)
