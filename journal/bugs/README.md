@@ -57,6 +57,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 
 ## Mended, in whole or as far as the page says
 
+- [The test of a crowded mutex failed beside other load](crowd_of_ranks_meets_busy_cores.md)
 - [A test rewrote the secret while a launcher read it](test_rewrites_secret_under_launcher.md)
 - [A launcher left with its ranks' last words while the store was away](launcher_leaves_with_last_word.md)
 - [An unlock's fence passed the rest of its task's scatter](unlock_skips_rest_of_tasks_scatter.md)
