@@ -7,6 +7,7 @@ One page for each bug: how it showed, its cause, its fix, its test, what the fix
 
 These are the [known issues](../../docs/known-issues.md).
 
+- [Open: the test of a crowded mutex fails beside other load, and so runs alone](crowd_of_ranks_meets_busy_cores.md)
 - [Open: the check takes a rank's two shards for one memory](check_takes_two_shards_for_one.md)
 - [Open: with etcd 3.3 on the path, no job with `--survive` starts on three machines](old_etcd_on_path_stops_every_job.md)
 - [Open: the zeros of absent tiles have one sign](absent_tiles_have_one_sign.md)
@@ -57,7 +58,8 @@ Each page has the argument. Users find these under [what is not promised](../../
 
 ## Mended, in whole or as far as the page says
 
-- [The test of a crowded mutex failed beside other load](crowd_of_ranks_meets_busy_cores.md)
+- [`lowest_eigenpairs` gave an excited state if `maxiter` cut it short](maxiter_gives_unsure_eigenvalue.md)
+- [The eigensolver's `RanksFailed` carried the result of another call](eigensolver_gives_products_result.md)
 - [A test rewrote the secret while a launcher read it](test_rewrites_secret_under_launcher.md)
 - [A launcher left with its ranks' last words while the store was away](launcher_leaves_with_last_word.md)
 - [An unlock's fence passed the rest of its task's scatter](unlock_skips_rest_of_tasks_scatter.md)

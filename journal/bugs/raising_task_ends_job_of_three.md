@@ -19,3 +19,5 @@
 
 **What remains.** A program that answers a bad task by giving it back and ending at once ends every rank: by `abort`, `_exit` or a signal, which no rule can tell from an accident. `b208ffd2` spared the last rank there, and failed pools
 after accidents for it. `open.task_given_back_before_abort_ends_job` shows that. By reading, an `exit` in a signal's handler can wait for a lock of the interrupted call, if the open pool has had a give-back.
+
+By somebody else's reading, the handler also does nothing while another thread of the rank is in a meeting, into which the give-back itself may wake it. That was not run.

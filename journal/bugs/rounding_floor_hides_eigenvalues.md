@@ -17,7 +17,7 @@ The hidden state has a second cause. The divisors damp it so well that a vector 
    Four times that is the next floor. The search ends when the floor no longer halves or is under the tolerance, and the values stand still.
    The floor stays above one rounding of the diagonal's first step, or a value of zero would be refined for hundreds of steps.
 2. *A second search starts from the residuals,* if the diagonal is ten times higher than the values. The hidden state is much of a converged residual, though little of a random vector.
-3. *Making sure has a limit:* three times the steps to the first pass, and 60. Then, or at `maxiter`, the best result that passed is given, unless the values have fallen since.
+3. *Making sure has a limit:* three times the steps to the first pass, and 60. Then the best result that passed is given, unless the values have fallen since. At `maxiter` [it raises](maxiter_gives_unsure_eigenvalue.md).
 4. *The divisors' shift* is no longer the residual's norm if that exceeds the spread of the values, and is never below the gap to the next levels.
 5. *The small problem's small values are solved again by themselves,* since LAPACK gives them only to the rounding of the largest.
 
@@ -59,7 +59,7 @@ Those five have ones for an estimate of a graded diagonal, and b208ffd2 solves n
 **Cost.** The 28 plain problems of the fix before take 2.3 times its products in `float32`, and 14% more in doubles.
 
 **What remains.** No method with only products can prove that nothing lies lower. In doubles, with penalties so large that the gaps are about one rounding of the norm, the outcome hangs on last bits:
-before the QR was added, one of those 290 raised, and one was off by a twentieth of that rounding. An answer that `maxiter` cuts short is only within the 200 roundings, and may lack the second search.
+before the QR was added, one of those 290 raised, and one was off by a twentieth of that rounding.
 One problem of another draw, which b208ffd2 solved in 969 steps, needed more than the 1,000.
 
 **Tests.** `test_large_elements_do_not_blur_small_eigenvalues` and a third case of `test_a_crash_anywhere_changes_no_bit`, in `tests/bindings/linalg_test.py`, and

@@ -136,6 +136,17 @@ class LinearAlgebra(unittest.TestCase):
                 values = self.answer_of(job, "answer = la.lowest_eigenpairs(ferry.array(A), k)[0]", A=matrix, k=k)
                 assert_allclose(values, scipy.linalg.eigvalsh(matrix.astype(float))[:k], atol=0.03)
 
+    def test_a_search_that_maxiter_cuts_short_gives_no_answer(self):
+        faint = scipy.linalg.block_diag(np.diag(np.arange(1.0, 151)), 2**17 * np.array([[1, -1], [-1, 1]])).astype("f")
+        code = (
+            "for steps in (9, 11, 13, 1000):\n"
+            "    try:\n"
+            "        answer = la.lowest_eigenpairs(ferry.array(A), maxiter=steps)[0]\n"
+            "        break\n"
+            "    except np.linalg.LinAlgError:\n"
+            "        pass")
+        assert_allclose(self.answer_of(self.start(1), code, A=faint), [0], atol=0.03)
+
     def test_a_crash_anywhere_changes_no_bit(self):
         numbers = np.random.default_rng(SEED)
         scene = dict(A=positive(numbers, 12, "d"), B=numbers.normal(size=(12, 2)), tile=None, is_global=True)

@@ -70,6 +70,19 @@ ferry.barrier()
 END
 done
 
+expect "the eigensolver gives a product for its result" <<'END'
+a = ferry.array(np.diag(np.arange(20.0)))
+ferry.rank()
+def apply(x):
+    die()
+    return a @ x
+try:
+    ferry.linalg.lowest_eigenpairs(apply, diagonal=np.ones(20))
+    raise AssertionError("it was not told")
+except ferry.RanksFailed as error:
+    assert error.result is None
+END
+
 expect "an update of a part is lost, or the save after it refused" <<'END'
 a, b = ferry.zeros(4), ferry.array(np.ones(3))
 ferry.rank()

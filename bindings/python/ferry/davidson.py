@@ -90,7 +90,7 @@ class _Progress:
         """The values and vectors of a search that was cut short."""
         if self.best is None:
             excess = self.excess(np.inf)
-            why = "the values still fall" if excess <= 1 else f"a residual is {excess:.3g} times too large"
+            why = "the values may still fall" if excess <= 1 else f"a residual is {excess:.3g} times too large"
             raise np.linalg.LinAlgError(f"the eigenpairs have not converged: {why}. Raise `maxiter` or `tol`")
         return self.best[1], self.best[2]
 
@@ -150,6 +150,8 @@ def lowest(tasks: Tasks, apply: Callable[[Any], Any], diagonal: Any, guess: Any,
             # A state that the divisors have damped is now much of each residual. So the spares start anew from those.
             kept, previous = np.eye(basis.shape[1], count, dtype=dtype), np.eye(count, width, dtype=dtype)
             basis, images, is_second, progress.floor = _mixed(basis, kept), _mixed(images, kept), True, np.inf
+    else:
+        progress.best = None  # It has not been made sure of.
     values, vectors = (values, vectors) if is_over else progress.salvage()
     return values[:count] * values.dtype.type(unit), _mixed(vectors, np.eye(width, count, dtype=dtype))
 

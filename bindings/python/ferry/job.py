@@ -31,7 +31,8 @@ def init(comm: Any = None, *, carry_on: bool = False) -> None:
 
     Global arrays and pools finish whatever they share out, but nobody finishes a rank's own work. So once ranks may
     have any, as after a call of rank() or a write outside a pool, the next such collective after a death raises
-    RanksFailed on all. It is done by then, and the exception has its `result`; but a pool or a block is not begun.
+    RanksFailed on all. It is done by then, and the exception has its `result`; but tasks() or a block is not begun.
+    A pool's loop raises it only after all tasks have counted.
     With `carry_on` the program vouches that no answer depends on such work, and those calls keep silent.
     """
     global jobs_joined

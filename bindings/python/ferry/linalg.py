@@ -17,6 +17,7 @@ from .agreement import require_agreement
 from .arithmetic import describe, operand
 from .bad_calls import refused_together
 from .contraction import einsum
+from .errors import Error
 from .global_array import GlobalArray
 from .late_warnings import after_the_work, as_the_program, stop_for_a_death
 from .tasks_of_a_call import Tasks
@@ -140,7 +141,11 @@ def _image_of(function: Callable[[GlobalArray], Any], vectors: Any) -> Any:
         arithmetic.assign(result, image)
         return result
 
-    image = stored(as_the_program(function, vectors.copy()))
+    try:
+        image = stored(as_the_program(function, vectors.copy()))
+    except Error as error:
+        error.result = None  # That of a call in the function must not pass for eigenpairs.
+        raise
     stop_for_a_death("the eigenpairs have not been found")
     return image
 
