@@ -58,6 +58,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 
 ## Mended, in whole or as far as the page says
 
+- [A test took an agent that was just starting for one that was left](test_meets_agent_as_it_starts.md)
 - [`lowest_eigenpairs` gave an excited state if `maxiter` cut it short](maxiter_gives_unsure_eigenvalue.md)
 - [The eigensolver's `RanksFailed` carried the result of another call](eigensolver_gives_products_result.md)
 - [A test rewrote the secret while a launcher read it](test_rewrites_secret_under_launcher.md)

@@ -51,12 +51,18 @@ class Unlaunched : public testing::Test {
   void end_job() {
     for (int rank = 0; rank < std::ssize(ranks); ++rank) kill_rank(rank);
     const Instant limit = Clock::now() + 5s;
-    for (int rank = 0; rank < std::ssize(ranks); ++rank) {
-      while (agent(rank) != 0 && Clock::now() < limit) std::this_thread::sleep_for(20ms);
-      EXPECT_EQ(agent(rank), 0) << "the agent of rank " << rank << " is left";
-    }
-    while (standby() != 0 && Clock::now() < limit) std::this_thread::sleep_for(20ms);
-    EXPECT_EQ(standby(), 0) << "the standby is left";
+    // A process that is just being started has no name yet, so one look does not show that there is none.
+    const auto left = [limit](const auto& find) {
+      pid_t pid = 0;
+      for (int misses = 0; misses < 2 && (pid == 0 || Clock::now() < limit); misses = pid == 0 ? misses + 1 : 0) {
+        if (misses > 0 || pid != 0) std::this_thread::sleep_for(20ms);
+        pid = find();
+      }
+      return pid;
+    };
+    for (int rank = 0; rank < std::ssize(ranks); ++rank)
+      EXPECT_EQ(left([&] { return agent(rank); }), 0) << "the agent of rank " << rank << " is left";
+    EXPECT_EQ(left([&] { return standby(); }), 0) << "the standby is left";
   }
 
   const Scratch scratch;
