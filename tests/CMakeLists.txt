@@ -33,7 +33,7 @@ add_subdirectory(fuzz)
 find_program(SPIN spin)
 if(SPIN)
   add_test(NAME model COMMAND ${PROJECT_SOURCE_DIR}/model/check)
-  set_tests_properties(model PROPERTIES LABELS "unsanitized;no_jobs")
+  set_tests_properties(model PROPERTIES LABELS "unsanitized;no_jobs" TIMEOUT 900)  # It yields to all other tests.
 endif()
 add_labelled_subdirectory(behaviour no_faults)
 add_subdirectory(faults)

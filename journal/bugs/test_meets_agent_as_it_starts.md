@@ -7,3 +7,4 @@
 **Cause.** It waited while it found an agent by name, and then looked once more for its verdict. So the first look had found none, and the second one. We infer that the agent was being started in between, when it has no name yet.
 
 **Fix.** An agent is gone only if two looks 20 ms apart find none, and is left only if one finds it after the 5 s.
+Somebody else read the change, and had all processes looked for together, so that no pause adds to the limit. An agent that has no name through both looks is still not checked.

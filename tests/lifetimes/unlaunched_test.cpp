@@ -52,17 +52,16 @@ class Unlaunched : public testing::Test {
     for (int rank = 0; rank < std::ssize(ranks); ++rank) kill_rank(rank);
     const Instant limit = Clock::now() + 5s;
     // A process that is just being started has no name yet, so one look does not show that there is none.
-    const auto left = [limit](const auto& find) {
-      pid_t pid = 0;
-      for (int misses = 0; misses < 2 && (pid == 0 || Clock::now() < limit); misses = pid == 0 ? misses + 1 : 0) {
-        if (misses > 0 || pid != 0) std::this_thread::sleep_for(20ms);
-        pid = find();
-      }
-      return pid;
-    };
+    for (int misses = 0; misses < 2; std::this_thread::sleep_for(20ms)) {
+      const std::string left = what_is_left();
+      ASSERT_TRUE(left.empty() || Clock::now() < limit) << left << " is left";
+      misses = left.empty() ? misses + 1 : 0;
+    }
+  }
+  std::string what_is_left() const {
     for (int rank = 0; rank < std::ssize(ranks); ++rank)
-      EXPECT_EQ(left([&] { return agent(rank); }), 0) << "the agent of rank " << rank << " is left";
-    EXPECT_EQ(left([&] { return standby(); }), 0) << "the standby is left";
+      if (agent(rank) != 0) return fmt::format("the agent of rank {}", rank);
+    return standby() != 0 ? "the standby" : "";
   }
 
   const Scratch scratch;
