@@ -10,38 +10,14 @@ start_etcd disk
 (umask 077 && echo word >password)
 export ETCDCTL_USER=root:word
 for _ in {1..40}; do etcdctl put key value >/dev/null; done # It has been used before.
-cat >proxy.py <<'END'
-import asyncio, os, sys, time
-async def serve(reader, writer):
-    last = [time.time()]
-    async def carry(source, target):
-        while data := await source.read(65536):
-            last[0] = time.time()
-            asyncio.get_running_loop().call_later(2 if source is not reader and os.path.exists("slow") else 0, target.write, data)
-    async def idle():
-        while time.time() < last[0] + float(sys.argv[1]):
-            await asyncio.sleep(0.1)
-    try:
-        far_reader, far_writer = await asyncio.open_connection("192.0.2.254", 2379)
-        tasks = [asyncio.create_task(t) for t in (carry(reader, far_writer), carry(far_reader, writer), idle())]
-        await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-        for task in tasks:
-            task.cancel()
-        far_writer.close()
-    finally:
-        writer.close()
-async def main():
-    await (await asyncio.start_server(serve, "192.0.2.254", 2479)).serve_forever()
-asyncio.run(main())
-END
-python3 proxy.py 600 2>/dev/null &
+slow_proxy 2479 2379
 store[1]=http://192.0.2.254:2479
 await 30 "ETCDCTL_ENDPOINTS=${store[1]} etcdctl get key &>/dev/null" || broken "there is no proxy"
 start_job 3 2 --survive --etcd-user root --etcd-password-file password
 sleep 2
 { etcdctl snapshot save snapshot && kill_etcd; etcdctl snapshot restore snapshot --data-dir restored; } &>/dev/null ||
   broken "there is no backup"
-touch slow; sleep 1
+delay 2; sleep 1
 if ((CONTROL)); then start_etcd disk; else start_etcd restored; fi
 sleep 20
 signal_machine KILL 2

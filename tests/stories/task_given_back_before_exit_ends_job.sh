@@ -4,25 +4,7 @@
 # shellcheck source=tests/support/scene.sh
 source "$(dirname "$0")/../support/scene.sh"
 in_own_namespaces "$@"
-cat >test.c <<'END'
-#include <ferry.h>
-#include <stdio.h>
-#include <stdlib.h>
-
-int main(void) {
-  ferry_tasks pool;
-  int64_t task;
-  if (ferry_init() || ferry_tasks_begin(1, NULL, 0, &pool)) return 2;
-  if (ferry_tasks_next(pool, &task) == FERRY_OK && task >= 0) {
-    dprintf(1, "the bad task runs\n");
-    if (!atoi(getenv("CONTROL"))) ferry_tasks_give_back(pool);
-    exit(1);
-  }
-  dprintf(1, "the end gave %s\n", ferry_status_name(ferry_tasks_end(pool)));
-  ferry_finalize();
-}
-END
-compile test
-timeout -s INT -k 5 200 ferry run --nodes 3 --survive -- ./test &>log </dev/null
+compile gives_back
+timeout -s INT -k 5 200 ferry run --nodes 3 --survive -- ./gives_back exit &>log </dev/null
 grep -q '^the bad task runs' log || broken "the task was not run"
 grep -q '^the end gave' log || fail "one task has ended all three ranks"

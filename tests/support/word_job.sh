@@ -18,6 +18,10 @@ start_etcd() {
   await 60 'etcdctl get key &>/dev/null' || broken "etcd did not start"
 }
 
+# slow_proxy PORT FAR_PORT: its answers come at once, until `delay SECONDS` says otherwise.
+slow_proxy() { delay 0 && { python3 "$support/slow_proxy.py" "$@" 2>/dev/null & }; }
+delay() { echo "$1" >next && mv next delay; }
+
 kill_etcd() { kill -KILL "$etcd" && wait "$etcd"; } 2>/dev/null
 
 # start_job MACHINES OWNER [OPTION...]: the rank OWNER has the word. Permissions bind the launchers too, and as on real
