@@ -62,7 +62,7 @@ These were weighed on paper, except the first.
 
 Its jobs set both limits, so they hold their errors, and it has no excuse for a late one. Cuts and paused agents met watched pools only by chance, and then broke `deadline` or ended ranks.
 They now take turns (`check/client/watch_permit.h`): such a fault waits for an open watched pool, and a pool that begins during it is unwatched, with its load and all rules in force.
-Crashes and pauses of whole nodes still meet watched pools. `--watched-pools` takes no turns, and can show the late error.
+Crashes and pauses of whole nodes still meet watched pools, except in jobs that keep their own log, where no fault does. Somebody else judged that this avoids the failure, and is not as strict as before. `--watched-pools` takes no turns, and can show the late error.
 
 | Option that lost | Why |
 |---|---|
